@@ -217,6 +217,7 @@ impl Pool {
             return Err(Obstacle::Credit);
         }
         if network.lacks_seat && choice.search.is_new() {
+            ticket.await_grant();
             return Err(Obstacle::Workers { excess_s: 0.0 });
         }
         choice.check_pace(&best)?;
@@ -348,6 +349,9 @@ impl Choice<'_> {
             let estimate = &it.estimate;
             (estimate.wait() - search.max_wait_s(estimate)).max(search.link_excess_s(estimate))
         };
+        if best.clone().next().is_some_and(|it| search.link_excess_s(&it.estimate) > 0.0) {
+            ticket.await_grant();
+        }
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
     }

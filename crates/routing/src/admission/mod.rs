@@ -218,6 +218,13 @@ impl Ticket {
         let Entry { ask, is_resumed, .. } = &mut self.door.0.lock().entries[self.key];
         ask.cost = (1.0 + cost.computed as f32 + cost.stored as f32 / READS_A_TOKEN) / cost.pace;
         ask.is_turn = cost.is_turn() || *is_resumed;
+        ask.awaits_grant = false;
+    }
+
+    /// Notes, until it is next priced, that it has been granted no link or no seat.
+    pub fn await_grant(&self) {
+        let Entry { ask, is_resumed, .. } = &mut self.door.0.lock().entries[self.key];
+        ask.awaits_grant = !ask.is_patient && !*is_resumed;
     }
 
     /// A stream that its client resumes is a turn, however little of it is cached. Only the client

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 /// A worker grants its link to a long copy only while no more than this waits for it, in seconds.
 pub const LINK_QUEUE_S: f32 = 0.4;
-/// In an overload, no request waits for longer than this unless its tenant is under its share.
-/// At 1.25 s the median refusal passed a second in five of fifteen simulated overloads.
+/// In an overload, no request waits longer than this for a grant, unless its tenant is under its share.
 pub const LONGEST_HOLD: Duration = Duration::from_millis(750);
 /// Answers that lose more of their time than this are late. One of 20 s then ends a second late.
 pub const LATE_SLIP: f32 = 0.05;
@@ -93,6 +92,8 @@ pub const CATCHING_UP: Duration = Duration::from_secs(10);
 pub const NEAR_SHARE: f32 = 0.8;
 /// For one that has not, the line may be so many seconds longer.
 pub const UNDER_SHARE_S: f32 = 2.0;
+/// After so long it is too late for a quick refusal, so a request with only so many seconds to go stays.
+pub const SETTLED: (Duration, f32) = (Duration::from_millis(875), 1.0);
 /// A line with fewer requests and less work than this is no overload, however little is being served.
 /// It gathers behind any slow step of an idle fleet.
 pub const SLIGHT: (u32, f32) = (24, 1.0);

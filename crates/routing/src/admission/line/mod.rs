@@ -11,8 +11,8 @@ use slab::Slab;
 use super::elsewhere::Elsewhere;
 use super::overload::{Beyond, Overload};
 use super::tuning::{
-    CHANCE, DESERTED, FULL_QUEUE_S, LITTLE_S, LONGEST_HOLD, MINOR, NEAR_SHARE, SHED_COUNTS_S,
-    SLIGHT, UNDER_SHARE_S,
+    CHANCE, DESERTED, FULL_QUEUE_S, LITTLE_S, LONGEST_HOLD, MINOR, NEAR_SHARE, SETTLED,
+    SHED_COUNTS_S, SLIGHT, UNDER_SHARE_S,
 };
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
@@ -31,12 +31,15 @@ pub struct Ask {
     pub is_turn: bool,
     /// Its tenant expects a backlog, which is therefore no sign that others overload the line.
     pub is_patient: bool,
+    /// It is new work that workers have granted no link or no seat.
+    pub awaits_grant: bool,
 }
 
 impl Default for Ask {
     fn default() -> Self {
         let (tenant, priority) = (TenantTag(0), Priority::default());
-        Self { tenant, weight: 1.0, cost: 1.0, priority, is_turn: false, is_patient: false }
+        let (is_turn, is_patient, awaits_grant) = Default::default();
+        Self { tenant, weight: 1.0, cost: 1.0, priority, is_turn, is_patient, awaits_grant }
     }
 }
 
@@ -105,7 +108,6 @@ pub struct Line {
     new_work: Fading,
     elsewhere: Elsewhere,
     served: Meter,
-    served_at: Time,
     usual: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
@@ -169,7 +171,6 @@ impl Line {
         self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
         self.usage.account(now, ask.tenant).served.add(now, ask.charge());
         self.served.add(now, ask.cost);
-        self.served_at = now;
         if !ask.is_turn {
             self.new_work.add(now, ask.charge());
         }
@@ -322,11 +323,10 @@ impl Line {
         let usage = usage - NEAR_SHARE * lead.unwrap_or(0.0);
         let is_over_share = pressure.is_over_share(now, usage);
         let kept_s = kept_s + if is_over_share { 0.0 } else { UNDER_SHARE_S };
+        let kept_s = if now - since > SETTLED.0 { kept_s.max(SETTLED.1) } else { kept_s };
         let per_s = self.served.share(now);
-        // Its place predicts nothing if what it needs stays taken, while others pass it.
-        let is_passed = now - since >= LONGEST_HOLD && self.served_at > since;
-        let is_new = ask.priority == Priority::Interactive && !ask.is_patient;
-        let is_stuck = is_passed && is_new && is_over_share && self.beyond.workers > 0;
+        // Its place predicts nothing, since those that need no grant pass it.
+        let is_stuck = ask.awaits_grant && is_over_share && now - since >= LONGEST_HOLD;
         let is_far_back = ahead > kept_s * (per_s + pressure.chance);
         let is_shed = is_stuck || is_far_back && now - since >= Self::PATIENCE;
         if is_shed {
