@@ -1,0 +1,34 @@
+# A cold home asks who has the conversation
+
+## The problem
+
+With `--cell-copies`, 16 of a lost region's 31 long conversations were computed again. A copy's cell is chosen by hash, but the client picks the surviving router, and that prefers its own region.
+A drain without copies moved each conversation cold, with waits of 5.5 s at p90.
+
+## Options
+
+Only the last was built.
+
+| Design | Verdict |
+|---|---|
+| Copy to every other region | The disk grows with the number of regions |
+| While a region is lost, send whatever is cold to its heir | The survivors' own new conversations are cold too, and would leave their region for ten minutes |
+| Tell all routers where each copy lies | Hundreds of thousands of entries at every router, which a restart loses |
+| **Ask the heir how much of the prompt it lacks** | One round trip and one copy of the body, once for each conversation, and only during a loss or a drain |
+
+Every router can name the heir, because the hash among the surviving cells does not depend on which was lost. A cell with a neighbour in its region used to copy only there, so a region's loss took both. It now copies outside the region too.
+
+**None of the 31 is computed again,** and their first turns waited 0.5 s at the median and 1.2 s at p90. That is one run, with no distance between the regions.
+
+I first counted a cell as lost once no route led to it. But for a moment each survivor believes that the other still reaches it, and that is just when its broken streams are resumed. A test failed once in two runs. A cell without a direct route now counts.
+
+## Drains
+
+The same question goes to a draining cell. If that has the prompt it answers, and the new home computes the prompt meanwhile as batch work. The next turn finds it there.
+Warming every conversation as the drain begins would have asked for three minutes of all spare compute at once, and would compute each later turn twice. This way the work follows the drain's own pace, and needs neither a shared block secret nor a new order between cells.
+A conversation that has no turn between its time to move and the drain's end still arrives cold.
+
+## A home that falls silent near the deadline
+
+Only the home times a request, and silence takes 2 s to count as a loss, so a refusal could come after 10.5 s. [An earlier fix](bugs/cut_cell_refuses.md) had the home speak more often at the end, and was fooled by the first router's own stalls.
+Links already count unanswered probes, and that count stands still with the router. Between the deadline and the tenth second, one missed probe is now enough.
