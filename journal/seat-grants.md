@@ -26,7 +26,9 @@ Where answers share processors, a slip of *s* means that 1 − *s* of them fit, 
 
 ## A slip that answers do not cause
 
-Refusing cures nothing if other programs have the CPU, and no worker can tell which it is. So the router finds out: a slip that outlasts three cuts is allowed for, as the network's window allows for distance. That costs some seconds of refusals, once.
+Refusing cures nothing if the hosts are paused, or their hypervisor withholds time. The kernel can tell those from a wait in its run queue, so only that much of the slip counts. A worker reads the count only while it is late.
+
+Nor does it help if other programs have the CPU, and no worker can tell whose threads it waits for. So the router finds out: a slip that outlasts three cuts is allowed for, as the network's window allows for distance. That costs some seconds of refusals, once.
 Past a slip of 55% it stops asking, since a fleet that is far past its capacity also gains little from the first cuts. One late second cuts nothing, and no limit is under 32.
 
 ## What is left

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Pool;
 use super::starvation::FEWEST_WORKERS;
 use crate::admission::median;
-use quillpath_core::wire::{Load, Slot};
+use quillpath_core::wire::{Load, Shortage, Slot};
 use quillpath_core::{DEADLINE, Time};
 use quillpath_index::stream::Leases;
 
@@ -33,6 +33,11 @@ pub(super) struct Retries {
     pub usual_slip: f32,
 }
 
+/// Of two workers, the better one counts.
+fn lower_median(losses: impl Iterator<Item = f32>) -> f32 {
+    -median(losses.map(|it| -it).collect())
+}
+
 impl Pool {
     /// Measures the fleet's pace at a `sample` of its `workers`. Those that miss their probes may be
     /// dead, and do not count, or the loss of many would keep their jobs from moving.
@@ -44,14 +49,13 @@ impl Pool {
         let shares = Vec::from_iter(live.iter().filter_map(share_if_busy));
         let counts = shares.len() * workers >= FEWEST_WORKERS * sample.len().max(1);
         let loss = if counts { 1.0 - median(shares) } else { 0.0 };
-        let median_slip = |least_seats| {
-            let slip = |load: &Load| (load.seats.used >= least_seats).then(|| load.slip());
-            let slips = live.iter().filter_map(|&&it| self.endpoints.read(it, |it| slip(&it.load)));
-            // Of two workers, the better one counts.
-            -median(slips.map(|it| -it).collect())
-        };
-        self.door.observe_slip(now, median_slip(1));
-        let usual_slip = median_slip(0);
+        let shortage = |it: &Load| (it.seats.used > 0, it.shortage.unwrap_or(Shortage::NONE));
+        let all =
+            live.iter().filter_map(|&&it| self.endpoints.read(it, |it| Some(shortage(&it.load))));
+        let all = Vec::from_iter(all);
+        let crowded = all.iter().filter(|(is_busy, _)| *is_busy).map(|(_, it)| it.crowded);
+        self.door.observe_slip(now, lower_median(crowded));
+        let usual_slip = lower_median(all.iter().map(|(_, it)| it.slip));
         let retries = &mut self.common.lock().retries;
         (retries.loss, retries.usual_slip) = (loss, usual_slip);
     }

@@ -98,7 +98,12 @@ impl<K: Kernel> Worker<K> {
         Load {
             engine: None,
             paces,
-            shortage: (share < SHORT_OF_CPU).then_some(Shortage { share, token_s, slip }),
+            shortage: (share < SHORT_OF_CPU).then_some(Shortage {
+                share,
+                token_s,
+                slip,
+                crowded: 0.0,
+            }),
             compute: Backlog::new(
                 ready().map(|job| job.lane_work(now, &paces)),
                 self.short_work.share(now),

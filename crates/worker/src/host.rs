@@ -12,6 +12,7 @@ use quillpath_core::{Seeds, TenantTag, Time};
 use quillpath_stand_in::{Caller, News, Output, StandIn, Worker};
 use tokio::sync::Notify;
 
+use crate::run_queue::RunQueue;
 use quillpath_node::clock::{self, Alarm};
 use quillpath_node::link::{self, Dialler, Listener, Network, Receiver, Sender};
 
@@ -36,6 +37,7 @@ struct State {
 
 pub struct Host {
     state: Mutex<State>,
+    pub(crate) run_queue: Mutex<RunQueue>,
     wake: Notify,
     peers: Arc<Dialler<ToPeer, FromPeer>>,
     stores: Arc<Dialler<ToStore, FromStore>>,
@@ -74,6 +76,7 @@ impl Host {
                     routers,
                     callers,
                 }),
+                run_queue: Mutex::default(),
                 wake: Notify::new(),
                 peers: Dialler::new(network.clone(), PEER_LINKS, Box::new(from_peer)),
                 stores: Dialler::new(network.clone(), STORE_LINKS, Box::new(from_store)),

@@ -2,6 +2,7 @@
 
 mod host;
 mod routes;
+mod run_queue;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use quillpath_core::Time;
 use quillpath_core::ledger::Retired;
-use quillpath_core::wire::{Event, JobId, Load, Order, Role};
+use quillpath_core::wire::{Event, JobId, Load, Order, Role, Shortage};
 use quillpath_stand_in::{Caller, Config, News, StandIn, Tactics, Worker};
 
 pub use self::host::{Host, Reply};
@@ -119,7 +120,11 @@ impl Holder for Host {
     }
 
     fn load(&self) -> Option<Load> {
-        Some(self.inspect(|worker, now| worker.load(now)))
+        let (now, mut load) = self.inspect(|worker, now| (now, worker.load(now)));
+        if let Some(it) = load.shortage.as_mut().filter(|it| it.slip > Shortage::SLIGHT / 2.0) {
+            it.crowded = it.slip.min(self.run_queue.lock().share(now).unwrap_or(1.0));
+        }
+        Some(load)
     }
 
     fn next_tick(&self, from: Time) -> Option<Time> {

@@ -44,10 +44,12 @@ pub struct Shortage {
     pub token_s: f32,
     /// The part of the time that its answers lose, or would if it had any.
     pub slip: f32,
+    /// As much of that as it spends waiting for a processor that other threads have.
+    pub crowded: f32,
 }
 
 impl Shortage {
-    pub const NONE: Self = Self { share: 1.0, token_s: 0.0, slip: 0.0 };
+    pub const NONE: Self = Self { share: 1.0, token_s: 0.0, slip: 0.0, crowded: 0.0 };
     /// With no more slip than this, an answer of ten seconds ends within 0.2 s of its pace.
     pub const SLIGHT: f32 = 0.02;
 }
@@ -135,11 +137,6 @@ impl Load {
         self.shortage.map_or(1.0, |it| it.share)
     }
 
-    /// The part of the time that its answers lose.
-    pub fn slip(&self) -> f32 {
-        self.shortage.map_or(0.0, |it| it.slip)
-    }
-
     /// Whether the worker is likely to begin a short job soon, whatever routers send it meanwhile.
     /// An engine's figures say too little about that.
     pub fn has_slack(&self) -> bool {
@@ -166,8 +163,12 @@ impl Load {
         ]
         .iter()
         .all(|n| n.is_finite() && *n >= 0.0)
-            && self.shortage.is_none_or(|Shortage { share, token_s, slip }| {
-                share > 0.0 && share <= 1.0 && token_s >= 0.0 && (0.0..=1.0).contains(&slip)
+            && self.shortage.is_none_or(|Shortage { share, token_s, slip, crowded }| {
+                share > 0.0
+                    && share <= 1.0
+                    && token_s >= 0.0
+                    && (0.0..=slip).contains(&crowded)
+                    && slip <= 1.0
             })
             && self.compute.is_plausible()
             && self.inbound.is_plausible()

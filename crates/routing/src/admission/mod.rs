@@ -145,7 +145,7 @@ impl Door {
         self.0.lock().line.beyond = backlog;
     }
 
-    /// Notes the part of the time that the median busy worker's answers lose.
+    /// Notes the part of the time that the median busy worker's answers lose to other threads.
     pub fn observe_slip(&self, now: Time, slip: f32) {
         self.0.lock().seats.observe(now, slip);
     }

@@ -31,7 +31,7 @@ impl Seats {
         seats.has_room(standing.priority, standing.keeps_seats(), 1)
     }
 
-    /// Notes the [slip](quillpath_core::wire::Shortage::slip) of the median busy worker.
+    /// Notes the [slip](quillpath_core::wire::Shortage::crowded) of the median busy worker.
     pub fn observe(&mut self, now: Time, reported: f32) {
         let (then, before) = self.last;
         if now - then < SEAT_ROUND {

@@ -57,7 +57,7 @@ fn turns_stay_when_most_of_the_fleet_is_starved() {
 fn chosen_among(slips: [f32; 3]) -> Slot {
     let mut rig = Rig::new(3);
     for (slot, slip) in (0..).map(Slot).zip(slips) {
-        let shortage = Some(Shortage { share: 1.0 - slip, token_s: 0.02, slip });
+        let shortage = Some(Shortage { share: 1.0 - slip, token_s: 0.02, slip, crowded: 0.0 });
         let latency = if slot.0 == 0 { 0.0 } else { 0.5 };
         rig.router.leases.answered(slot, Time::ZERO);
         rig.router.pool.report(Time::ZERO, slot, Load { shortage, latency, ..idle() });
