@@ -7,6 +7,7 @@ use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderMap, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use quillpath_core::{KeyHash, Tenant};
+use quillpath_node::weight;
 
 use super::Api;
 use super::error::{ApiError, Dialect};
@@ -22,6 +23,7 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Codex names its front end here, as in `codex_exec` or `Codex Desktop`.
 const ORIGINATOR: HeaderName = HeaderName::from_static("originator");
 pub const VERSION: HeaderName = HeaderName::from_static("x-quillpath-version");
+const WEIGHT: HeaderName = HeaderName::from_static("x-quillpath-weight");
 const API_KEY: HeaderName = HeaderName::from_static("x-api-key");
 const ANTHROPIC_VERSION: HeaderName = HeaderName::from_static("anthropic-version");
 /// Where Anthropic's SDKs look for the request's id.
@@ -196,6 +198,11 @@ impl Head {
     /// Adds the request's id and trace context to its response.
     pub fn sign(self, response: &mut HeaderMap) {
         response.extend(self.trace);
+        match weight::percent() {
+            // Another cell's router may have answered, whose weight is none of this balancer's.
+            weight::WHOLE => _ = response.remove(WEIGHT),
+            percent => _ = response.insert(WEIGHT, u16::from(percent).into()),
+        }
         if self.dialect == Dialect::Anthropic {
             response.insert(ANTHROPIC_REQUEST_ID, response[REQUEST_ID].clone());
         }

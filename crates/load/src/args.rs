@@ -86,6 +86,10 @@ pub struct Args {
     #[arg(help_heading = "Traffic")]
     pub affinity: Option<Affinity>,
 
+    /// Give a router fewer requests while its responses ask for that, as a balancer would
+    #[arg(long, help_heading = "Traffic")]
+    pub balance: bool,
+
     /// Retry a refusal twice, as the SDKs do, and then give its conversation up
     #[arg(long, conflicts_with_all = ["search", "notice"], help_heading = "Traffic")]
     pub retry: bool,
@@ -151,7 +155,8 @@ pub struct TargetArgs {
     #[arg(long, value_delimiter = ',', value_parser = base_url)]
     pub url: Vec<String>,
 
-    /// More routers, which get requests only while every --url has just broken a connection
+    /// More routers, which get requests only while every --url has just broken a connection, or
+    /// what one passes on under --balance
     #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = base_url)]
     pub spare_url: Vec<String>,
 

@@ -66,6 +66,7 @@ impl Sender<'_> {
         let work = turns.len() as f64 / REQUESTS_A_THREAD + tokens / TOKENS_A_THREAD;
         self.crew.employ((work / duration.as_secs_f64()).ceil() as usize)?;
         self.client.take_ages();
+        self.client.routers.passed_on.store(0, Relaxed);
         let (noticed, notices) = mpsc::channel();
         let progress = progress_bar(format!("step {}", number + 1), count);
         let (finished, results) = mpsc::channel();
@@ -146,6 +147,7 @@ impl Sender<'_> {
             step.resends += u64::from(resends);
         }
         step.ages = self.client.take_ages();
+        step.passed_on = self.client.routers.passed_on.load(Relaxed);
         notices.try_iter().filter_map(Result::err).for_each(|cause| self.note_failure(cause));
         Ok((step, unanswered))
     }

@@ -19,3 +19,4 @@ pub mod shutdown;
 pub mod stamp;
 pub mod state;
 pub mod uplink;
+pub mod weight;

@@ -131,6 +131,7 @@ pub async fn run(args: Args) -> Result<()> {
         cells,
     };
     admin::serve(&args.node, parts, registry).await?;
+    tokio::spawn(quillpath_node::weight::follow_lateness());
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
     let stop = stop.map(|()| leaving.note_leaving());

@@ -99,7 +99,7 @@ impl Client {
         let length = if target.has_engines { r#""ignore_eos":true,"# } else { "" };
         let opening = format!(r#"{{"model":{model},{streaming}{length}"max_tokens":"#);
         Ok(Self {
-            routers: Routers::new(target, spelling.path())?,
+            routers: Routers::new(target, spelling.path(), args.balance)?,
             affinity: args.affinity,
             opening,
             has_engines: target.has_engines,
@@ -142,8 +142,8 @@ impl Client {
             let Ok(message) = head.body(self.body(request)) else {
                 break Ending::Failed("an event's id cannot be sent back".into());
             };
-            let http = pool.place(router);
-            match self.attempt(&http, message, patience, &mut progress, &mut on_first_token).await {
+            let to = (router, &*pool.place(router));
+            match self.attempt(to, message, patience, &mut progress, &mut on_first_token).await {
                 Ok(()) => {
                     break Ending::Answered {
                         tenant: account.tenant,
@@ -206,7 +206,7 @@ impl Client {
 
     async fn attempt(
         &self,
-        http: &Group,
+        (router, http): (&Router, &Group),
         message: hyper::Request<Slices>,
         patience: Duration,
         progress: &mut Progress,
@@ -216,6 +216,7 @@ impl Client {
         let silent = |_| failed(SILENCE.into());
         let response = timeout(patience, Box::pin(http.send(message))).await;
         let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
+        router.note_weight(header(&response, "x-quillpath-weight"));
         if response.status() != StatusCode::OK {
             let ending = timeout(patience, rejection(response)).await.map_err(silent)?;
             return Err(match ending {

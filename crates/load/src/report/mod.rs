@@ -50,6 +50,8 @@ pub struct StepReport {
     /// The generator's own, which is part of every wait.
     pub lateness: Quantiles,
     pub resends: u64,
+    /// The share of requests that went elsewhere because of a router's weight.
+    pub passed_on_share: f64,
     /// Every 429 or 503, even if a retry was then answered, and how long they took to come.
     pub refusals: usize,
     pub refusal_time: Quantiles,
@@ -206,6 +208,7 @@ impl StepReport {
             summary: step.summary(fleet),
             lateness: Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into())),
             resends: step.resends,
+            passed_on_share: step.passed_on as f64 / step.records.len().max(1) as f64,
             refusals: step.refusals.len(),
             refusal_time: Quantiles::of(step.refusals.iter().map(|&seconds| seconds.into())),
             not_sent: step.not_sent,

@@ -58,6 +58,8 @@ pub struct Step {
     /// Seconds by which the generator missed each scheduled send.
     pub lateness: Vec<f32>,
     pub resends: u64,
+    /// The requests that went elsewhere because of a router's weight.
+    pub passed_on: u64,
     pub ages: Ages,
     /// The seconds that each refusal took to come, even if a retry was then answered.
     pub refusals: Vec<f32>,
@@ -135,6 +137,7 @@ impl Run {
                 sum.records.extend(step.records);
                 sum.lateness.extend(step.lateness);
                 sum.resends += step.resends;
+                sum.passed_on += step.passed_on;
                 sum.ages.merge(&step.ages);
                 sum.refusals.extend(step.refusals);
                 sum.not_sent += step.not_sent;

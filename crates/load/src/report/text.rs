@@ -141,6 +141,10 @@ impl StepReport {
             ("Extra wait", spread(summary.extra_wait)),
             ("  cold requests", cold),
         ];
+        if self.passed_on_share > 0.0 {
+            let share = percent(self.passed_on_share);
+            rows.push(("Passed on", format!("{share} of the requests, as routers' weights asked")));
+        }
         if let Some(waits) = self.answered_waits.filter(|_| (*answered as u64) < offer.requests) {
             for (label, waits) in
                 [("First token", waits.first_token), ("Extra wait", waits.extra_wait)]

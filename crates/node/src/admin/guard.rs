@@ -18,9 +18,10 @@ use crate::http::is_from_another_site;
 const SHORTEST_TOKEN: usize = 16;
 
 /// Paths that reveal nothing: probes carry no token, and the live page must load to ask for one.
-const OPEN_PATHS: [&str; 11] = [
+const OPEN_PATHS: [&str; 12] = [
     "/live",
     "/ready",
+    "/weight",
     "/",
     "/page.css",
     "/page.js",

@@ -36,10 +36,13 @@ pub use status::{IndexStatus, Status};
 use super::metrics::Metrics;
 use super::monitor::Monitor;
 use super::page;
+use axum::Extension;
+use hyper::ext::ReasonPhrase;
 use quillpath_api::Api;
 use quillpath_directory::Directory;
 use quillpath_node::admin::{self, Failure, Scrape};
 use quillpath_node::args::NodeArgs;
+use quillpath_node::weight;
 
 /// What the admin API asks of the dispatcher. None of it changes anything.
 pub trait Inspect: Send + Sync + 'static {
@@ -118,10 +121,18 @@ pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> any
         .merge(commands.route_layer(from_fn_with_state(parts.clone(), once_caught_up)))
         .merge(nodes::routes(&parts))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
-        .route("/status", get(status));
+        .route("/status", get(status))
+        .route("/weight", get(tell_weight));
     let is_ready =
         move || parts.monitor.is_ready() && parts.cells.as_ref().is_none_or(|it| it.is_informed());
     admin::serve(node, registry, is_ready, routes).await
+}
+
+/// HAProxy's agent check reads only the first line, and takes a percentage among its words.
+async fn tell_weight() -> impl IntoResponse {
+    let percent = format!("{}%", weight::percent());
+    let reason = ReasonPhrase::try_from(percent.clone()).expect("it is plain text");
+    (Extension(reason), percent + "\n")
 }
 
 async fn once_caught_up(
@@ -146,6 +157,11 @@ impl Parts {
             "tenants_file_bad",
             "1 while this router's tenants file has a mistake or cannot be read; /status says where",
             u32::from(self.api.tenants().trouble().fault.is_some()),
+        )?;
+        scrape.gauge(
+            "weight_percent",
+            "How much of its usual share of requests this router asks its balancer for",
+            u32::from(weight::percent()),
         )?;
         self.monitor.view().export(scrape)
     }
