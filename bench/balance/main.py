@@ -52,7 +52,8 @@ def starve(router: Node, core: int, args: argparse.Namespace, until: float) -> N
 
 def measure(name: str, args: argparse.Namespace, cores: list[int]) -> dict[str, Any]:
     # With few cores, only the router that will be starved has one of its own.
-    own = cores[: ROUTERS if len(cores) >= 2 * ROUTERS else 1]
+    has_many = len(cores) >= 2 * args.router_cores
+    own = cores[: args.router_cores if has_many else 1]
     os.sched_setaffinity(0, cores[len(own) :])
     flags = [f"--routers={ROUTERS}", f"--workers={math.ceil(args.rate / 17 / SPEED)}", "--stores=0"]
     flags += [f"--speed={SPEED}", f"--decode-tokens-per-s={50 / SPEED}", "--profile=light"]
@@ -60,7 +61,7 @@ def measure(name: str, args: argparse.Namespace, cores: list[int]) -> dict[str, 
     os.environ["TOKIO_WORKER_THREADS"] = "1"
     with up(*flags) as cluster, in_front(name, cluster) as through:
         del os.environ["TOKIO_WORKER_THREADS"]
-        for router, core in zip(cluster.routers, own, strict=False):
+        for router, core in zip(cluster.routers, own * ROUTERS if has_many else own, strict=False):
             pin(router.pid, [core])
         argv = [binary(), "load", f"--cluster={cluster.folder}", "--workload=long-answers"]
         argv += ["--format=chat", "--affinity", "--no-fill", "--json", f"--seed={args.seed}"]
@@ -98,6 +99,7 @@ def main() -> int:
     add("--seconds", type=int, default=40)
     add("--shortage", choices=["neighbours", "pauses", "none"], default="neighbours")
     add("--share", type=float, default=1 / 3, help="of its core, which the slow router keeps")
+    add("--router-cores", type=int, default=ROUTERS, help="with fewer, all routers are busy")
     add("--seed", type=int, default=1)
     add("--quick", action="store_true", help="try only HAProxy, with and without its agent check")
     args, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))

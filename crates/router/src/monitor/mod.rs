@@ -239,6 +239,8 @@ impl Monitor {
             }
         }
         let fleets = self.survey(roster, now, &self.dispatcher.loads().into_iter().collect());
+        let serving = peers.answering(now.time).filter(|it| it.is_ready && it.run != self.run);
+        let lateness = quillpath_node::weight::compare(serving.map(|it| it.lateness).collect());
         let summary = Summary {
             name: self.name.clone(),
             address: self.network.advertised(),
@@ -250,6 +252,7 @@ impl Monitor {
             sample: self.metrics.sample(now.time, &fleets, &roster.losses()),
             tenants: notable(self.metrics.tenants(), SHARED_TENANTS),
             held: self.dispatcher.held(),
+            lateness,
             has_odd_tokenizer: (fleets.iter())
                 .any(|(model, it)| it.workers > 0 && self.directory.has_odd_tokenizer(model)),
             has_expired_certificate: self.network.has_expired_certificate()

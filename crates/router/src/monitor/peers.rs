@@ -37,6 +37,9 @@ pub(super) struct Summary {
     /// The requests that wait at its door.
     #[serde(default)]
     pub held: usize,
+    /// Over the last few seconds, which the others' [weights](quillpath_node::weight) go by.
+    #[serde(default)]
+    pub lateness: Duration,
     #[serde(default)]
     pub has_odd_tokenizer: bool,
     #[serde(default)]
