@@ -19,8 +19,8 @@ HAPROXIES = {
 }
 #: It cannot ask for weights, but can send a refused request to another router.
 NGINX = """
-daemon off; user root; pid {folder}/nginx.pid; worker_processes 4; worker_rlimit_nofile 65536;
-events {{ worker_connections 30000; }}
+daemon off; user root; pid {folder}/nginx.pid; worker_processes 4; 
+events {{ worker_connections 16000; }}
 http {{
     access_log off; client_max_body_size 16m; client_body_buffer_size 1m;
     upstream routers {{ hash $http_x_session_affinity consistent; {servers} keepalive 4000; }}
@@ -28,6 +28,7 @@ http {{
         listen 127.0.0.1:{port} reuseport backlog=4096;
         location / {{
             proxy_pass http://routers; proxy_http_version 1.1; proxy_set_header Connection "";
+            proxy_set_header Host $http_host;
             proxy_buffering off; proxy_next_upstream error http_429 http_503 non_idempotent;
         }}
     }}

@@ -27,7 +27,7 @@ enum Fault {
     Refuse,
     /// Refuses every prompt of 550 tokens, and no other.
     RefuseOne,
-    /// Refuses every prompt but the greeting.
+    /// Refuses every prompt but the greeting, and asks for fewer.
     RefuseAll,
     Lie,
     /// Lies in every answer, and in the rest of a resumed stream too.
@@ -56,7 +56,8 @@ async fn answer(State(mock): State<Arc<Mock>>, headers: HeaderMap, body: Bytes) 
         _ => fault == Fault::Refuse,
     };
     if is_refused {
-        return (StatusCode::TOO_MANY_REQUESTS, [("retry-after-ms", "1")]).into_response();
+        let headers = [("retry-after-ms", "1"), ("x-quillpath-weight", "1")];
+        return (StatusCode::TOO_MANY_REQUESTS, headers).into_response();
     }
     let lies = fault == Fault::Lie || mock.fault == Fault::AlwaysLie;
     let tenant = if lies { "stranger" } else { "default" };
@@ -212,6 +213,17 @@ async fn affinity_keeps_each_repository_on_one_router() {
         let [answered, refused, ..] = endings(&report(Fault::None, &flags).await);
         assert!(answered + refused == 40 && answered % 13 <= 1, "{answered} and {refused}");
     }
+}
+
+#[tokio::test]
+async fn a_balancer_passes_on_what_a_router_asks_it_to_and_says_how_much() {
+    let busy = format!("--url http://{} --rate 10", start_mock(Fault::RefuseAll).await);
+    let plain = report(Fault::None, &busy).await;
+    let balanced = report(Fault::None, &format!("{busy} --balance")).await;
+    let [before, after] = [&plain, &balanced].map(|it| it.steps[0].summary.refused);
+    assert_eq!(plain.steps[0].passed_on_share, 0.0);
+    assert!(0 < after && after < before, "{before} and {after}");
+    assert_eq!((40.0 * balanced.steps[0].passed_on_share).round() as usize, before - after);
 }
 
 #[tokio::test]
