@@ -96,3 +96,20 @@ And we trusted the first survey, which keeps all cores busy. Machines that lost 
 With a spinning task of the lowest priority on each core (`--keep-awake`), no workers' machine lost over 1.0 on average, against 4.5. That is the only change in try 3, but each ran once.
 
 The three tries took 182 core-hours.
+
+### How to lay out a router's machine
+
+Four fleets of one router and 150 workers then tried what might cure the queueing, with a quick build of f1ceffc2 and no filling. Each cell has the four routers' machines, at 2,500 chats a second for 16 s. It took 22 core-hours.
+
+| The router's threads | Refused, of 40,000 | Its cores | Its threads queued |
+|---|---|--:|--:|
+| 8, the default | 0, 0, 0, 0 | 3.6 to 3.7 | 4.0 to 4.4 |
+| 8, with cores kept awake | 9,349, 0, 0, 4,783 | 2.7 to 3.7 | 3.2 to 4.2 |
+| 4 | 6,010, 5,260, 0, 1,459 | 3.1 to 3.5 | 0.8 to 1.4 |
+| 4, kept awake | 11,585, 1,871, 4,510, 4,583 | 2.9 to 3.0 | 1.2 to 1.4 |
+| 4, each tied to a core | 11,957, 0, 3,130, 140 | 3.3 to 3.5 | 1.0 to 1.2 |
+| 8, over HTTP/2 | 0, 0, 6,319 with 3.0 cores stolen, 0 | 2.5 to 3.4 | 2.3 to 5.1 |
+| 4, over HTTP/2 | 4,385, 0, 6,556 with 2.3 stolen, 0 | 2.4 to 3.0 | 1.4 to 1.9 |
+
+Fewer threads queue less and carry less, so the queueing was no fault to cure. Keeping a router's cores awake costs it capacity, so `--keep-awake` now leaves routers' machines alone.
+No machine got past 6.4 busy cores. A survey cannot find the machines that will lose time: in try 2 its figures had a correlation of 0.04 with the step's, and even the warm-up's only 0.53.

@@ -54,7 +54,9 @@ class Host(contextlib.ExitStack):
         self.ended: float | None = None
         self.counted = Counter[str]()
         self.callback(self.stop_nodes)
-        for core in os.sched_getaffinity(0) if args.keep_awake and self.me in cast.playing else []:
+        # A router's host is busy anyway, and carries less with this.
+        is_kept_awake = args.keep_awake and self.me in cast.workers + cast.stores
+        for core in os.sched_getaffinity(0) if is_kept_awake else []:
             spinner = multiprocessing.get_context("spawn").Process(target=keep_awake, args=[core])
             spinner.start()
             self.callback(spinner.kill)

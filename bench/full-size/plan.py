@@ -71,7 +71,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--survey-s", type=float, default=10, help="for how long the hosts are timed at first")
     add("--limit-s", type=float, default=3000, help="end with an error after this long")
     add("--traced-share", type=float, default=0.01, help="of requests, whose stages are timed")
-    add("--keep-awake", action="store_true", help="let no core halt, as `idle=poll` would")
+    add("--keep-awake", action="store_true", help="let no worker's or store's core halt")
     add("--perf", help="the path of `perf`, to profile one host of each role in each step")
     add("--up", type=shlex.split, default="", help="more flags for `up`, as in --up='--log=warn'")
     add("--load", type=shlex.split, default="", help="more flags for `load`")
