@@ -19,7 +19,7 @@ HAPROXIES = {
 }
 #: It cannot ask for weights, but can send a refused request to another router.
 NGINX = """
-daemon off; user root; pid {folder}/nginx.pid; worker_processes 4; 
+daemon off; user root; pid {folder}/nginx.pid; worker_processes 4;
 events {{ worker_connections 16000; }}
 http {{
     access_log off; client_max_body_size 16m; client_body_buffer_size 1m;
