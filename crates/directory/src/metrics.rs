@@ -6,7 +6,6 @@ use quillpath_index::stream::Progress;
 
 use super::{Directory, Queue};
 use quillpath_node::admin::Scrape;
-use quillpath_node::clock;
 
 pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let queues = directory.queues.each_ref().map(Queue::summary);
@@ -32,7 +31,7 @@ pub fn write(directory: &Directory, scrape: &mut Scrape) -> fmt::Result {
     let lag = queues.iter().map(|queue| queue.lag).max().unwrap_or_default();
     let partitions = directory.followed.coverage().partitions.count();
     let queued: usize = directory.queues.iter().map(Queue::bytes).sum();
-    let relayed = directory.trunks.paths.lock().relayed(clock::now());
+    let relayed = directory.trunks.paths.lock().relayed();
     let relaying = directory.trunks.relayed_for_others();
     for (name, help, value) in [
         ("streams", "Linked workers and stores", nodes.len() as f64),

@@ -76,10 +76,10 @@ impl Session<'_> {
                 }
                 _ = probes.tick() => {
                     let now = clock::now();
-                    if is_resting && now - passed >= PULSE {
+                    if self.courier.is_some() && now - passed >= PULSE {
                         passed = passed.max(now - receiver.silence(PULSE));
                     }
-                    let step = self.step(OwnLink { passed, has_missed: prober.has_missed() }, now);
+                    let step = self.step(OwnLink { passed, missed: prober.missed() }, now);
                     is_resting = matches!(step, Step::Rest(_));
                     let probe = match step {
                         Step::Probe => FromRouter::Probe(now),

@@ -1,6 +1,6 @@
 //! Whether a router hears each worker on their own link, or through a [relay](super::Relay).
 //!
-//! A router probes a worker itself whenever it has no recent echo through a relay. That one rule
+//! A router probes a worker itself whenever it has no recent echo through a relay. That rule
 //! covers a relay that is dead, frozen or cut off from either of them, and a small fleet, which has
 //! no relays. All routers rank a worker's relays alike, so as a rule it has one.
 
@@ -12,13 +12,25 @@ use quillpath_core::Time;
 use quillpath_core::wire::{Incarnation, Load, Parcel, Reading, Report, ReportBody, Slot, frame};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{LEASE, Leases, PROBE_INTERVAL};
+use super::{LEASE, Leases};
 
-/// A relayed echo of this age has missed its round, and a direct probe still saves the lease.
-const RELAYED_LIFE: Duration = Duration::from_millis(1250);
-/// A relay that has said nothing for so many beats is given up, in time for its workers' new blocks to
-/// be credited within a second.
-const SILENT_BEATS: u32 = 3;
+/// When a router gives up hearing a worker through its relay.
+struct Patience {
+    /// The age of the newest echo.
+    life: Duration,
+    /// The beats for which the relay has said nothing.
+    silent_beats: u32,
+    /// The direct probes that the worker has left unanswered.
+    missed: u32,
+}
+
+/// A direct probe still saves the lease, and new blocks are credited within a second.
+const SHORT: Patience = Patience { life: Duration::from_millis(1250), silent_beats: 3, missed: 1 };
+/// For when many workers are direct already. Then the machines or the network are short, and no relay
+/// is to blame. Direct reports cost several times as much, so more of them would keep the shortage up.
+const LONG: Patience = Patience { life: Duration::from_secs(6), silent_beats: 24, missed: 4 };
+/// That is once two relays' shares of the workers are direct, and at least so many.
+const LEAST_CROWD: usize = 16;
 /// With fewer routers, a relay saves a worker too little to be worth its delay.
 const LEAST_RELAYS: usize = 3;
 
@@ -34,8 +46,8 @@ pub const PULSE: Duration = Duration::from_secs(3);
 pub struct OwnLink {
     /// It passed at this time, or later.
     pub passed: Time,
-    /// The worker has sent nothing since its last probe.
-    pub has_missed: bool,
+    /// The probes since the worker last sent anything.
+    pub missed: u32,
 }
 
 /// Names one connection to a relay. It is never used again.
@@ -51,6 +63,7 @@ struct Trunk {
 struct Path {
     slot: Slot,
     link: OwnLink,
+    is_direct: bool,
     trunk: Option<TrunkId>,
     /// The newest reading that has come back on that trunk, and the newest that came as an echo.
     passed: Time,
@@ -90,6 +103,8 @@ pub struct Paths {
     trunks_made: u64,
     has_lost_relay: bool,
     paths: HashMap<Incarnation, Path>,
+    /// How many of them are direct.
+    direct: usize,
 }
 
 impl Paths {
@@ -125,7 +140,7 @@ impl Paths {
     pub fn reading(&mut self, trunk: TrunkId, time: Time) -> Reading {
         let changes = self.trunks.get_mut(&trunk).map(|trunk| {
             trunk.silent_beats += 1;
-            self.has_lost_relay |= trunk.silent_beats == SILENT_BEATS;
+            self.has_lost_relay |= trunk.silent_beats == SHORT.silent_beats;
             std::mem::take(&mut trunk.changes)
         });
         Reading { time, changes: changes.unwrap_or_default() }
@@ -133,37 +148,49 @@ impl Paths {
 
     pub fn join(&mut self, node: Incarnation, slot: Slot) {
         let (link, trunk, passed, echoed) = Default::default();
-        self.paths.insert(node, Path { slot, link, trunk, passed, echoed });
+        self.leave(node);
+        self.paths.insert(node, Path { slot, link, is_direct: true, trunk, passed, echoed });
+        self.direct += 1;
     }
 
     pub fn leave(&mut self, node: Incarnation) {
-        let trunk = self.paths.remove(&node).and_then(|path| path.trunk);
-        self.want(trunk, node, false);
+        if let Some(path) = self.paths.remove(&node) {
+            self.direct -= usize::from(path.is_direct);
+            self.want(path.trunk, node, false);
+        }
     }
 
-    /// A worker that has missed a direct probe gets no relay. It then hears nothing of this router,
+    /// A worker that misses direct probes gets no relay. It then hears nothing of this router,
     /// and so finds out that their link is dead.
     pub fn step(&mut self, node: Incarnation, link: OwnLink, leases: &Leases, now: Time) -> Step {
-        let best = self.best(node).filter(|_| !link.has_missed);
-        let Some(path) = self.paths.get_mut(&node) else { return Step::Probe };
-        let old = std::mem::replace(&mut path.trunk, best);
+        let Some(old) = self.paths.get(&node).map(|path| path.trunk) else { return Step::Probe };
+        let is_crowded =
+            self.direct >= LEAST_CROWD.max(2 * self.paths.len() / self.trunks.len().max(1));
+        let Patience { life, silent_beats, missed } = if is_crowded { LONG } else { SHORT };
+        let is_heard =
+            |it: &TrunkId| self.trunks.get(it).is_some_and(|it| it.silent_beats < silent_beats);
+        let kept = old.filter(|it| is_crowded && is_heard(it));
+        let best = kept.or_else(|| self.best(node)).filter(|_| link.missed < missed);
+        let path = self.paths.get_mut(&node).expect("it was just found");
         if old != best {
-            (path.passed, path.echoed) = (Time::ZERO, Time::ZERO);
+            (path.trunk, path.passed, path.echoed) = (best, Time::ZERO, Time::ZERO);
         }
         path.link = link;
-        let due = path.limit(path.echoed) + RELAYED_LIFE;
-        let step = if best.is_some() && now < due {
+        // A reading that came back without an echo shows that the worker has gone direct by itself.
+        let wait = if path.passed > path.echoed { SHORT.life } else { life };
+        let due = (path.echoed + wait).min(path.limit(now) + SHORT.life);
+        let step = if best.is_some() && !path.is_direct && now < due {
             leases.answered(path.slot, path.limit(path.passed));
             Step::Rest(due)
+        // A repair stays on the worker's own link, where nothing overtakes it.
+        } else if now - path.passed < life && leases.confirmed_at(path.slot).is_some() {
+            path.echoed = now;
+            Step::Hush
         } else {
-            // A repair stays on the worker's own link, where nothing overtakes it.
-            if now - path.passed < RELAYED_LIFE && leases.is_credited(path.slot, now) {
-                path.echoed = now;
-                Step::Hush
-            } else {
-                Step::Probe
-            }
+            Step::Probe
         };
+        self.direct -= usize::from(std::mem::replace(&mut path.is_direct, step == Step::Probe));
+        self.direct += usize::from(path.is_direct);
         if old != best {
             self.want(old, node, false);
             self.want(best, node, true);
@@ -197,15 +224,14 @@ impl Paths {
     }
 
     /// How many workers are heard through a relay.
-    pub fn relayed(&self, now: Time) -> usize {
-        let is_relayed = |path: &&Path| now - path.echoed < RELAYED_LIFE + PROBE_INTERVAL;
-        self.paths.values().filter(|path| path.trunk.is_some()).filter(is_relayed).count()
+    pub fn relayed(&self) -> usize {
+        self.paths.len() - self.direct
     }
 
     /// By rendezvous hashing, so a router that comes or goes moves only its own share.
     fn best(&self, node: Incarnation) -> Option<TrunkId> {
         let heard =
-            self.trunks.iter().filter(|it| self.is_large && it.1.silent_beats < SILENT_BEATS);
+            self.trunks.iter().filter(|it| self.is_large && it.1.silent_beats < SHORT.silent_beats);
         let rank = |relay: Incarnation| xxh3_64_with_seed(&node.0.to_le_bytes(), relay.0);
         let (&best, _) = heard.clone().max_by_key(|it| rank(it.1.relay))?;
         heard.clone().nth(LEAST_RELAYS - 1).and(Some(best))
@@ -215,5 +241,46 @@ impl Paths {
         if let Some(trunk) = trunk.and_then(|it| self.trunks.get_mut(&it)) {
             trunk.changes.push((node, is_wanted));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::PROBE_INTERVAL;
+
+    const WORKERS: u32 = 2400;
+    const ROUTERS: u32 = 24;
+
+    /// The workers that are direct at each probe, once no relay is heard any more.
+    fn direct_after_all_relays_stop() -> Vec<u32> {
+        let (mut paths, leases) = (Paths { is_large: true, ..Paths::default() }, Leases::default());
+        let mut now = Time::ZERO + Duration::from_secs(100);
+        let names = || (0..WORKERS).map(|it| Incarnation(it.into()));
+        let trunks = Vec::from_iter((0..ROUTERS).flat_map(|it| paths.open(Incarnation(it.into()))));
+        for node in names() {
+            let (slot, link) = (Slot(node.0 as u32), OwnLink { passed: now, missed: 0 });
+            paths.join(node, slot);
+            leases.credit_until(slot, now + LEASE);
+            assert_eq!(paths.step(node, link, &leases, now), Step::Probe);
+            let (load, reports) = Default::default();
+            let parcel = Parcel { node, load, passed: Some(now), reports };
+            paths.receive(paths.paths[&node].trunk.unwrap(), parcel, &leases, now);
+            assert_eq!(paths.step(node, link, &leases, now), Step::Hush);
+        }
+        let round = |_| {
+            now += PROBE_INTERVAL;
+            trunks.iter().flat_map(|it| [it; 3]).for_each(|&it| _ = paths.reading(it, now));
+            let link = OwnLink { passed: now, missed: 0 };
+            names().for_each(|node| _ = paths.step(node, link, &leases, now));
+            WORKERS - paths.relayed() as u32
+        };
+        (0..8).map(round).collect()
+    }
+
+    #[test]
+    fn few_workers_go_direct_when_all_relays_are_late_and_all_when_that_lasts() {
+        let few = 2 * WORKERS / ROUTERS;
+        assert_eq!(direct_after_all_relays_stop(), [few, few, few, few, few, few, few, WORKERS]);
     }
 }

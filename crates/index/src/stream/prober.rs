@@ -32,9 +32,9 @@ impl Prober {
         }
     }
 
-    /// Whether the node has sent nothing since its last probe.
-    pub fn has_missed(&self) -> bool {
-        self.unanswered > 0
+    /// The probes since the node last sent anything.
+    pub fn missed(&self) -> u32 {
+        self.unanswered
     }
 
     /// The node has sent something. Returns whether it was unlisted until now.

@@ -177,7 +177,7 @@ impl Router {
         if clock >= *due {
             *due = clock + PROBE_INTERVAL;
             let passed = self.origin + wire.pulse.mul_f32(self.speed);
-            let link = OwnLink { passed, has_missed: prober.has_missed() };
+            let link = OwnLink { passed, missed: prober.missed() };
             let probe = match self.paths.step(node.name, link, &self.leases, clock) {
                 Step::Probe => Some(FromRouter::Probe(clock)),
                 Step::Hush => Some(FromRouter::Hush(clock)),

@@ -264,6 +264,12 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         alive
     }
 
+    /// Nothing has come from `relay` for a while, so nothing speaks for the routers behind it.
+    pub fn doubt(&mut self, relay: R) {
+        let behind = self.feeds.values_mut().filter(|it| it.relay == Some(relay));
+        behind.for_each(|it| it.outlet.link.set_vouched_for(false));
+    }
+
     /// Sends every event since the last call, the load, and then the echoes that are owed.
     ///
     /// A load drifts with time alone. Unless the node `has_changed`, it goes only with echoes.

@@ -124,6 +124,10 @@ impl Reporter {
         alive
     }
 
+    pub fn doubt(&self, relay: RouterId) {
+        self.state.lock().doubt(relay);
+    }
+
     pub fn follow(&self, router: RouterId, partitions: Partitions) {
         self.state.lock().follow(router, partitions, || self.holder.snapshot());
     }

@@ -23,8 +23,8 @@ use crate::link::{Receiver, Sender, Urgency, resending_time};
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The first counts for two. The next probe comes before it, so a sound link wakes nobody.
 const FIRST_CHECK: Duration = Duration::from_millis(850);
-/// A relay that is silent for so long is sent no more reports, until it probes again.
-const RELAY_SILENCE: Duration = Duration::from_secs(1);
+/// Once a relay has been silent for so long, the links of the routers behind it are timed again.
+const RELAY_SILENCE: Duration = Duration::from_secs(2);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
 /// still end, and after it a stream has just the time to go on over another link.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
@@ -86,7 +86,7 @@ impl Dialler {
                         bail!("it went silent");
                     }
                     if silence >= RELAY_SILENCE && std::mem::take(&mut is_relay) {
-                        self.reporter.probed_through(router, &[]);
+                        self.reporter.doubt(router);
                     }
                     let is_in_doubt = silence == DOUBT_AFTER || is_hushed && doubt >= DOUBT_AFTER;
                     if has_jobs && is_in_doubt && receipt.is_terminated() {
