@@ -16,7 +16,7 @@ const BEHIND: Duration = Duration::from_millis(10);
 /// An offer that is taken for this long shows that the processors are all in use. No more are made
 /// for thirty times as long, up to [`LONGEST_TURN`].
 const CONTENDED: Duration = Duration::from_millis(1);
-const LONGEST_TURN: Duration = Duration::from_secs(1);
+const LONGEST_TURN: Duration = Duration::from_secs(30);
 
 thread_local! {
     /// When this thread last woke from a nap.
