@@ -119,6 +119,8 @@ pub struct Members {
     /// Nodes that the router has yet to catch up with, and whether each answers.
     newcomers: BTreeMap<Slot, bool>,
     last_join: Time,
+    /// The nodes that have just been welcomed, and have yet to say hello.
+    pub expected: usize,
     /// The looks since a node joined, sent part of a snapshot or gained credit.
     fruitless_looks: u32,
     /// The stores that answer.
@@ -310,7 +312,7 @@ impl Members {
 
     /// Whether no more nodes seem to be on their way.
     pub fn have_all_joined(&self, now: Time) -> bool {
-        now - self.last_join >= JOINING_LULL
+        self.expected == 0 && now - self.last_join >= JOINING_LULL
     }
 
     /// Whether routine news may follow that which was told `at` that time.

@@ -1,5 +1,6 @@
 //! Takes the links that arrive, and follows a node's from its hello to their end.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use super::members::Node;
 use super::session::{Session, last_probe};
 use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
-use quillpath_node::link::{Network, PATIENCE, Peer, Receiver, Sender, Urgency};
+use quillpath_node::link::{HANDSHAKE_LIMIT, Network, PATIENCE, Peer, Receiver, Sender, Urgency};
 
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
@@ -182,9 +183,22 @@ impl Reception {
         greeted
     }
 
+    /// A fleet that is short of CPU pauses between joins, and that must not pass for their end.
+    async fn expect<T>(&self, greeting: impl Future<Output = T>) -> T {
+        let (members, mut greeting) = (&self.directory.members, pin!(greeting));
+        members.lock().expected += 1;
+        let outcome = timeout(HANDSHAKE_LIMIT, &mut greeting).await;
+        members.lock().expected -= 1;
+        match outcome {
+            Ok(greeted) => greeted,
+            Err(_) => greeting.await,
+        }
+    }
+
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
-        let Some((mut node, (theirs, outline), (orders, updates))) = self.greet(&mut link).await
+        let Some((mut node, (theirs, outline), (orders, updates))) =
+            self.expect(self.greet(&mut link)).await
         else {
             return;
         };

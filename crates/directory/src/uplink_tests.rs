@@ -30,7 +30,7 @@ use tokio::sync::oneshot;
 use crate::{Directory, DirectoryArgs, OtherCells, Watcher, WorkerLink};
 use quillpath_node::clock;
 use quillpath_node::ledger::unix_time;
-use quillpath_node::link::{LinkArgs, Receiver, STALL_LIMIT, Sender};
+use quillpath_node::link::{HANDSHAKE_LIMIT, LinkArgs, Receiver, STALL_LIMIT, Sender, Urgency};
 use quillpath_node::uplink::*;
 
 const PROMISE: Duration = Duration::from_secs(5);
@@ -416,6 +416,17 @@ fn a_restarted_router_is_ready_with_the_whole_index_though_a_worker_is_frozen() 
     assert!((1..24).all(|prompt| router.credits(prompt)) && !router.credits(0));
     assert_eq!(router.directory.index().store_blocks(), 500_000 * 64);
     assert_eq!(workers[1].memory.routers_lost.load(Ordering::Relaxed), 1);
+}
+
+#[test]
+fn a_router_that_starts_waits_a_while_for_a_node_that_is_slow_to_say_hello() {
+    let (router, began) = (Router::start(), Instant::now());
+    let (slow, network) = (Process::start(), network("127.0.0.1:0"));
+    let dialling = network.dial_with::<ToRouter, FromRouter>(&router.address, Urgency::Patient);
+    let _link = slow.runtime.block_on(dialling).unwrap();
+    let _quick = Node::ready("worker", &[&router]);
+    soon(|| router.directory.is_ready());
+    assert!(began.elapsed() >= HANDSHAKE_LIMIT);
 }
 
 fn mark(number: u64) -> ShortHash {
