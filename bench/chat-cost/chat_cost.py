@@ -17,9 +17,16 @@ from statistics import median
 import cluster
 
 CHATS_PER_WORKER = 40_000 / 2400
+# The memo of a router with 32 GB, in proportion.
+MEMO_MIB_PER_WORKER = 1600 / 2400
 # An answer lasts 4 s, so as many streams are open after this as ever will be.
 SETTLING_S = 5
-CASES = {"http1": "", "http2": "--http2=250", "whole": "--no-stream"}
+CASES = {
+    "http1": "",
+    "http2": "--http2=250",
+    "affinity": "--http2=250 --affinity=repository",
+    "whole": "--no-stream",
+}
 ROLES = ("router", "worker", "client")
 Row = dict[str, float]
 
@@ -36,6 +43,7 @@ class Slice:
         program, *own = shlex.split(command)
         flags = [f"--routers={args.routers}", f"--workers={args.workers}", "--stores=1"]
         flags += ["--profile=light", "--decode-tokens-per-s=50", "--store-blocks=4000000"]
+        flags += [f"--router-arg=--memo-mib={round(MEMO_MIB_PER_WORKER * args.workers)}"]
         flags += ["--log=error", "--test-hooks", "--ready-timeout=300", *own]
         self.fleet = stack.enter_context(cluster.up(*flags, program=program))
         self.args, self.durations = args, list[int]()

@@ -115,8 +115,8 @@ class Stage(ExitStack):
     def start_bridges(self, program: str) -> None:
         # These engines show no hits, so they need an owner, in releases that know of owners.
         has_owners = b"--engine-owner" in subprocess.check_output([program, "bridge", "--help"])
-        flags = [[f"--engine={it}", *["--engine-owner=default"] * has_owners] for it in ENGINES]
-        self.start_nodes(program, "bridge", flags)
+        flags = ["--trust-template", *["--engine-owner=default"] * has_owners]
+        self.start_nodes(program, "bridge", [[f"--engine={it}", *flags] for it in ENGINES])
 
     def start_stand_ins(self, program: str, count: int) -> None:
         (secret := self.folder / "secret").write_text(os.urandom(32).hex())
