@@ -20,6 +20,14 @@ pub struct Mould {
     part: Part,
 }
 
+/// What an event has of its own, and its length.
+struct Fit<'a> {
+    text: Cow<'a, str>,
+    text_end: usize,
+    list: Option<&'a [u8]>,
+    whole: usize,
+}
+
 /// The text of the JSON string that these bytes are within, and the place of its closing quote.
 fn string(bytes: &[u8]) -> Option<(Cow<'_, str>, usize)> {
     let (mut end, mut is_plain) = (0, true);
@@ -67,27 +75,36 @@ impl Mould {
         Some(Self { bytes: parts.concat().into(), ends, has_ids: list.is_some(), part })
     }
 
-    /// If a stream's next `bytes` begin with such an event, notes it and adds what its client is to
-    /// get. Returns its length.
-    pub fn pass(
-        &self,
-        bytes: &[u8],
-        trail: Option<&mut Trail>,
-        to: &mut BytesMut,
-    ) -> Option<usize> {
+    fn fit<'a>(&self, bytes: &'a [u8]) -> Option<Fit<'a>> {
         let [first, second, third] = self.ends;
         let rest = bytes.strip_prefix(&self.bytes[..first])?;
         let (text, length) = string(rest)?;
         let rest = rest[length..].strip_prefix(&self.bytes[first..second])?;
         let list = if self.has_ids { Some(ids(rest)?) } else { None };
         let rest = rest[list.map_or(0, <[u8]>::len)..].strip_prefix(&self.bytes[second..third])?;
+        Some(Fit { text, text_end: first + length, list, whole: bytes.len() - rest.len() })
+    }
+
+    /// If a stream's next `bytes` begin with such an event, gives its piece and its length.
+    pub fn piece<'a>(&self, bytes: &'a [u8]) -> Option<(Cow<'a, str>, usize)> {
+        self.fit(bytes).map(|it| (it.text, it.whole))
+    }
+
+    /// If they do, notes that event and adds what its client is to get. Returns its length.
+    pub fn pass(
+        &self,
+        bytes: &[u8],
+        trail: Option<&mut Trail>,
+        to: &mut BytesMut,
+    ) -> Option<usize> {
+        let Fit { text, text_end, list, whole } = self.fit(bytes)?;
         if let Some(trail) = trail {
             let id = |digits: &[u8]| digits.iter().fold(0, |id, it| 10 * id + u32::from(it - b'0'));
             let tokens = list.map(|it| it.split(|&it| it == b',').map(id));
             trail.add_with(tokens, |add| add(self.part, &text));
         }
-        let (whole, ending) = (bytes.len() - rest.len(), &self.bytes[third..]);
-        to.extend_from_slice(&bytes[..if ending.is_empty() { whole } else { first + length }]);
+        let ending = &self.bytes[self.ends[2]..];
+        to.extend_from_slice(&bytes[..if ending.is_empty() { whole } else { text_end }]);
         to.extend_from_slice(ending);
         Some(whole)
     }

@@ -18,14 +18,20 @@ use super::written::{self, Calls};
 use crate::error::ApiError;
 use crate::format::{Block, Finish, is_cut};
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct CallDelta {
     index: Option<i64>,
     id: Option<String>,
     function: Option<Function>,
 }
 
-#[derive(Default, Deserialize)]
+impl CallDelta {
+    pub fn arguments(&mut self) -> Option<&mut String> {
+        self.function.as_mut()?.arguments.as_mut()
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
 struct Function {
     name: Option<String>,
     arguments: Option<String>,

@@ -1,6 +1,7 @@
 //! Turns what a worker sends into what its client gets.
 
 mod blocks;
+mod chunks;
 pub mod flow;
 pub mod output;
 pub mod refusals;

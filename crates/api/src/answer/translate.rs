@@ -1,18 +1,14 @@
 //! The events of an engine's answer, read from its chat completion or that completion's chunks.
 
-use std::borrow::Cow;
 use std::mem::take;
 
-use hyper::StatusCode;
 use memchr::memmem;
 use quillpath_core::wire::{EngineUsage, in_proportion};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::Value;
 
-use super::blocks::{Blocks, CallDelta};
+use super::blocks::Blocks;
+use super::chunks::{Choice, Chunk, Chunks};
 use super::flow::{Source, Step, broken_off};
-use super::refusals::engine_error;
 use super::relay::{count, gather};
 use super::writer::Writer;
 use super::written::Calls;
@@ -22,53 +18,6 @@ use crate::format::{Block, Ending, Finish, Sink, Usage};
 use crate::metering::tally::Tally;
 use crate::{Answer, Exchange, Piece, Wording};
 use quillpath_core::stop::StopScanner;
-
-#[derive(Deserialize)]
-struct Chunk<'a> {
-    #[serde(default, borrow)]
-    choices: Vec<Choice<'a>>,
-    usage: Option<Counts>,
-    error: Option<IgnoredAny>,
-    timings: Option<Value>,
-    /// As in a [`Choice`], if the engine gave it only after the finish reason.
-    written: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct Choice<'a> {
-    #[serde(default, borrow, alias = "message")]
-    delta: Delta<'a>,
-    finish_reason: Option<String>,
-    /// The stop string, or the id of a stop token. The second name is SGLang's.
-    #[serde(default, alias = "matched_stop")]
-    stop_reason: Value,
-    /// The model's own text, which the bridge adds if a stop string or token may have cut a call.
-    written: Option<String>,
-}
-
-#[derive(Default, Deserialize)]
-struct Delta<'a> {
-    #[serde(borrow)]
-    content: Option<Cow<'a, str>>,
-    /// Engines use either name, or both.
-    reasoning: Option<String>,
-    reasoning_content: Option<String>,
-    tool_calls: Option<Vec<CallDelta>>,
-}
-
-#[derive(Deserialize)]
-struct Counts {
-    prompt_tokens: u32,
-    completion_tokens: Option<u32>,
-    prompt_tokens_details: Option<Details>,
-    completion_tokens_details: Option<Details>,
-}
-
-#[derive(Deserialize)]
-struct Details {
-    cached_tokens: Option<u32>,
-    reasoning_tokens: Option<u32>,
-}
 
 /// What an engine's answer has to be read against.
 pub struct Asking {
@@ -93,6 +42,7 @@ struct Reader {
     window: Option<u32>,
     /// The opening of an event, or of a whole response, that has not all arrived.
     buffer: Vec<u8>,
+    chunks: Chunks,
     blocks: Blocks,
     /// Only if the engine was asked for a stream with no stop strings.
     scanner: Option<StopScanner>,
@@ -121,6 +71,7 @@ impl Translated {
             doubted,
             window,
             buffer,
+            chunks: Chunks::default(),
             blocks: Blocks::new(final_answer, opening_tag),
             scanner,
             is_stream,
@@ -163,14 +114,7 @@ impl Reader {
         self.is_past_calls = calls == Calls::Whole;
     }
 
-    fn read(&mut self, json: &[u8], writer: &mut Writer) -> Result<(), ApiError> {
-        let chunk: Chunk = serde_json::from_slice(json).map_err(|_| {
-            let message = "the engine's response is not a chat completion";
-            ApiError::new(StatusCode::BAD_GATEWAY, "engine_error", message)
-        })?;
-        if chunk.error.is_some() {
-            return Err(engine_error(StatusCode::BAD_GATEWAY, json, false));
-        }
+    fn read(&mut self, chunk: Chunk, writer: &mut Writer) -> Result<(), ApiError> {
         for Choice { delta, finish_reason, stop_reason, written } in
             chunk.choices.into_iter().take(1)
         {
@@ -187,7 +131,7 @@ impl Reader {
                 if !text.is_empty() {
                     (reasoning, self.continues_text) = (Some(take(&mut self.doubted)), false);
                 } else if is_last {
-                    text = take(&mut self.doubted).into();
+                    text = take(&mut self.doubted);
                 }
             }
             // Its template may have trimmed the opening.
@@ -240,12 +184,11 @@ impl Reader {
         let mut buffer = take(&mut self.buffer);
         buffer.extend_from_slice(bytes);
         let complete = memmem::rfind(&buffer, b"\n").map_or(0, |at| at + 1);
-        for line in buffer[..complete].split(|&byte| byte == b'\n') {
-            match line.strip_prefix(b"data:").map(<[u8]>::trim_ascii) {
-                _ if self.cut_at().is_some() => break,
-                Some(b"[DONE]") | None => {}
-                Some(json) => self.read(json, writer)?,
-            }
+        let mut lines = &buffer[..complete];
+        while self.cut_at().is_none()
+            && let Some(chunk) = self.chunks.next(&mut lines)?
+        {
+            self.read(chunk, writer)?;
         }
         buffer.drain(..complete);
         self.buffer = buffer;
@@ -263,7 +206,7 @@ impl Reader {
                 return Ok(Step::Piece);
             }
             let body = take(&mut self.buffer);
-            self.read(&body, writer)?;
+            self.read(Chunk::parse(&body)?, writer)?;
         } else if let Some(piece) = piece {
             let (bytes, written) = (&count(piece, tally)?.bytes, writer.out.len());
             if !writer.is_streamed() {
