@@ -2,7 +2,7 @@
 
 **The problem.** The brief's load needs one or two dozen routers. With 2,400 workers and 24 routers on 32 cores, c50942ea does not start. Every worker has two links to every router, and sends each its echoes, loads and events.
 
-**Nothing here is in the product yet.** The two designs are trials, kept in the history with none of their changes applied: the direct one ends at 2b6c672a, and the relay, which builds on it, at 64d7238a. The commits e52f335d and 92b1fba3 are the relay on the wire with cluster ids. `TRIAL_WITHOUT` lists the changes to switch off. We chose the relay.
+**This is the record of the trials.** [relays.md](relays.md) says what was built from them, and where it differs. The two designs are kept in the history with none of their changes applied: the direct one ends at 2b6c672a, and the relay, which builds on it, at 64d7238a. The commits e52f335d and 92b1fba3 are the relay on the wire with cluster ids. `TRIAL_WITHOUT` lists the changes to switch off. We chose the relay.
 
 Figures are single runs of `bench/run links`, without link-time optimisation. "Full size" is 2,400 light workers on a fresh 32-core AMD EPYC virtual machine. Those machines differed by up to a half in speed.
 "Scaled" is 300 workers on four cores of a busy Xeon, where only counts can be trusted. No answer was wrong in any run.
@@ -133,7 +133,7 @@ The relay's price is up to 25 ms on every report, a second path, and a worse sta
 | `batching`, on different machines: workers' cores with the relay | 13.6 to 16.0 | 6.9 to 7.3 |
 | `batching`: refused by the direct design | 25% | 0 |
 
-### What is left
+### What the trials left
 
 - **Routers' talk among themselves,** with their timers, is now half of the idle cost: 1.6 cores on their main and client threads, against 0.7 for reports. At 300 workers it was 1.4, on slower cores, so it is not the walks over nodes.
 - **Under load a router of 24 is woken more for each token.** Routers wake 130,000 times a second against 34,000, and their client threads take 6.7 cores against 3.8. Their main threads take 2.1 against 0.1, probably for the reports of traffic, which are 2.2 KB to each peer five times a second.
@@ -175,54 +175,7 @@ We did not let the relay answer for its nodes, as in "all of mine were alive at 
 The fault checks ran unchanged on the relay's branch. `--quick --routers 4 --load 0.5` held every promise through 58 faults, and its stalest credit was 2.44 s old, against 2.47 s for c50942ea.
 `--quick --only router --routers 9 --load 0.4`, with the index divided, held through 17, with 2.31 s. The first also held with `--skew`, and on the wire with cluster ids, with 2.42 and 2.40 s. Any router may be a relay in these, and none has a fault aimed at relays alone.
 
-## The drafted messages
+## The trial's messages
 
-| Message | Way | Meaning |
-|---|---|---|
-| `Subscribe(router)` | Router to router | Opens a *trunk* |
-| `Reading(time)` | On a trunk, four times a second | The subscriber's clock |
-| `Relay(bool)` | Node to router | It is this node's relay, or is so no longer |
-| `Probes([(router, time)])` | Relay to node, with its own probe | Each subscriber's newest reading |
-| `Bundle { load, [(router, has_load, reports)] }` | Node to relay | One report for all. The relay does not decode the load or the reports |
-| `Parcels([{ node, load, reports }])` | On a trunk, every 25 ms | One router's parts of the bundles. They are dropped if it is 16 MiB behind |
-| `Hush` | Router to node | Report through the relay. Any `Probe`, `Repair` or `Follow` ends that, and the node first repeats its last eight batches |
-
-While a node reports directly, it returns relayed readings as `Pong`. That shows that the relay passes, and gives no credit, since an echo could overtake a repair.
-
-These are drafted and not built:
-
-| Change | Why |
-|---|---|
-| The stream link and the job link become one, with snapshots in its fair line | It halves the connections, and ends the tickets. The trial still has both. A relay's nodes keep a second, patient link to it |
-| `Hello` names the last sequence number, and a router keeps a departed node's index for 10 s | A new link then needs a replay, and no snapshot |
-| A router whose orders or pings go unanswered stops using that node until a direct echo | A relayed echo does not show that the pair's own link passes. In the trial such a worker goes on getting jobs, which move after 2 s |
-| Routers send the ledger's digest, and a node asks one router for what it lacks | The trial's delays slow a purge between routers that have not joined each other |
-| The trunk carries all that routers tell each other | One link and one write a tick, in place of five links and the meetings |
-| A silent peer loses its jobs after 12 s, and keeps its link | The trial keeps both for 60 s |
-| Bridges and stores use relays | The trial leaves them direct |
-
-Nothing has run with 10,000 workers, with real engines or on many machines.
-
-## What is left to build
-
-The trial has no unit tests, and its switches (`node/src/trial.rs`) must go. The work falls into three parts, which share no file.
-
-First, B lands the journal's drafted messages in core/wire/stream.rs, and splits directory/session.rs into `reception.rs` (pair, greet, admit: A) and `session.rs` (serve: B), and uplink/dialler.rs into `dialler.rs` (A) and `serving.rs` (B).
-
-**A, joining and recovery.** node/link/{mod,handshake,channel}.rs, node/uplink/{dialler,turns,ties}.rs, directory/{reception,members,names,joining,trading,membership}.rs, index/stream/{prober,roster}.rs.
-1. Keep-alive fix; `patience` with TCP_DEFER_ACCEPT. A silent peer must lose its jobs and its listing on today's timers and keep only its link; the trial keeps all for 60 s, and its 60 s user timeout applies to every link. Keep `turns` only if restart-all needs it.
-2. The ledger by digest and pull, in place of `hearsay` and `telling`, which delay purges.
-3. One link for a pair; `Hello` with the last sequence number (with B); no O(nodes) work for a join.
-4. Targets: start ten of ten; one restart 3.9 s → 3; all restart 14 s → 10. CI tests: ledger messages for each pair in a start are bounded; a 4 s stall resets no idle link.
-
-**B, the relay and the trunk.** core/wire/stream.rs, directory/{relay,session,indexer,courier,pace,partitions,peers}.rs, directory/quota/links.rs, router/monitor/peers.rs, node/uplink/{serving,reporter,path}.rs, index/stream/{reporter,publisher,subscriber,simulation}.rs.
-1. Move the path's states (direct, hushed, fallback) into index/stream, with no sockets, and into the stream simulation with a relay killed, frozen and cut off.
-2. Holes in the trial: a worker that is cut from one router but sound through its relay still gets jobs; a hushed node does not time a new relay that is frozen, or a frozen router; bridges and stores are not relayed.
-3. Put quota, traffic, coverage, summaries and meetings on the trunk, in one write a tick (1.6 idle cores, 2.1 under load). Then one link for a bridge's engines.
-4. Targets: idle 3.1 → 2.5; relay faults in bench/faults; docs/architecture.md.
-
-**C, routing in a shortage, and scale.** routing/{stalls,choice,retries}.rs, routing/request/{pauses,moving,placing}.rs, router/dispatch, api/answer/batch.rs, node/cores/rounds.rs, sim, bench/links.
-1. **The stall is the largest open problem.** Trace it first: credited nodes and peers' coverage for each second after the stall, and without `may_fall_back`'s limit. `hold` should wait for credit, must not lengthen the ten seconds (the trial's does), and belongs in routing's state machine. It does not show at 100 workers × 12 routers.
-2. Batching by the fleet's streams, from the traffic reports in place of the trial's static.
-3. The warm-up's copies (75–112 s against 25), and routers' wake-ups under load (130,000 a second against 34,000). The load costs 2.0 times four routers'; the target is 1.3.
-4. 10,000 × 48 in the simulator. Nothing has run at that size.
+A worker chose its relay, and told it so with `Relay(bool)`. Every router subscribed to every other, and sent it a `Reading` four times a second. `Probes`, `Bundle`, `Parcels` and `Hush` were much as they are now.
+A worker that went back to its own link repeated its last eight batches. Bridges and stores stayed direct, and nothing ran with 10,000 workers, with real engines or on many machines.
