@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
-use super::score::{JOINING_S, decoding_s, level_engines, reading_s};
+use super::score::{JOINING_S, decoding_s, level_engines, reading_s, starved_copy_s};
 use super::sessions::Part;
 use super::sides::Scope;
 use super::survey::Survey;
-use super::{Candidate, Common, Pool, Query, Route};
+use super::{Candidate, Common, LAST_RESORT, Pool, Query, Route};
 use crate::admission::tuning::{
     GAIN, LAST_CALL, LEAST_SPARE, LINK_QUEUE_S, QUEUE_S, SHORT_HEADROOM, SMALL_PROMPT_S, SURPRISE_S,
 };
@@ -202,6 +202,9 @@ impl Pool {
             stored,
             pace,
         });
+        // Most that have to wait for credit are spared the search.
+        let compute_s = uncached as f32 / pace;
+        choice.check_guess(choice.survey.peer_to * BLOCK_TOKENS as u32, compute_s)?;
         let network;
         (choice.search.standing, network) = ticket.look(query.now, search.standing.priority);
         choice.search.is_shedding = network.is_shedding;
@@ -213,9 +216,7 @@ impl Pool {
             choice.search.offered_s = ticket.offered_s();
         }
         let best = choice.best(ticket, &network, &is_wanted)?;
-        if choice.awaits_credit(&best) {
-            return Err(Obstacle::Credit);
-        }
+        choice.check_guess(best.tokens.fast, compute_s)?;
         if network.lacks_seat && choice.search.is_new() {
             ticket.await_grant();
             return Err(Obstacle::Workers { excess_s: 0.0 });
@@ -318,12 +319,9 @@ impl Choice<'_> {
         if gives_way && candidates.is_empty() && !search.is_shedding {
             return Err(Obstacle::Stranded);
         }
-        let (memory, starvation) = {
-            let Common { memory, starvation, .. } = &mut *pool.common.lock();
-            if search.is_first {
-                starvation.observe(&candidates, self.slots.len());
-            }
-            (*memory, *starvation)
+        let (memory, loss) = {
+            let Common { memory, retries, .. } = &*pool.common.lock();
+            (*memory, retries.loss)
         };
         let first_new = query.keys.get(self.survey.store_to as usize).map(|key| key.short_hash());
         for it in &mut candidates {
@@ -332,7 +330,7 @@ impl Choice<'_> {
                 Some(
                     network.penalty_s(query.now, &to.delay, it.tokens)
                         + memory.penalty_s(it, &to.load)
-                        + starvation.penalty_s(it)
+                        + starved_copy_s(it, loss)
                         + reading_s(&to.load, query.tokens, network)
                         - if joins { JOINING_S } else { 0.0 },
                 )
@@ -358,13 +356,23 @@ impl Choice<'_> {
 
     /// A hit is a fact, but a miss is one only if the lookup could see the fleet. A conversation that
     /// is placed blindly is copied or computed again, and that work costs yet more credit.
-    fn awaits_credit(&self, best: &Candidate) -> bool {
+    fn is_guess(&self, held_tokens: u32) -> bool {
         let Self { query, search, .. } = self;
-        query.tokens as u32 - best.tokens.fast >= SHORT_TOKENS
+        query.tokens as u32 - held_tokens >= SHORT_TOKENS
             && !search.is_placed
             && search.standing.priority != Priority::Accepted
-            && search.left_s(&best.estimate) > super::LAST_RESORT.as_secs_f32()
             && query.leases.may_overlook(query.lookup, query.now)
+            && !query.leases.sight(query.now).is_cut_off()
+    }
+
+    /// A guess is the last resort, and is rationed.
+    fn check_guess(&self, held_tokens: u32, compute_s: f32) -> Result<(), Obstacle> {
+        let spare_s = self.search.left.as_secs_f32() - compute_s.min(SMALL_PROMPT_S);
+        let may_guess = || {
+            spare_s <= LAST_RESORT.as_secs_f32()
+                && self.pool.common.lock().guesses.has_one(self.query.now)
+        };
+        if self.is_guess(held_tokens) && !may_guess() { Err(Obstacle::Credit) } else { Ok(()) }
     }
 
     /// Adds to engines' scores what the choice means for the requests that will follow this one.
@@ -562,10 +570,12 @@ impl Choice<'_> {
             may_displace: search.may_displace(),
             takes_turns: search.is_streamed,
         };
+        let is_guess = self.is_guess(tokens.fast);
         {
-            let Common { memory, claim, .. } = &mut *pool.common.lock();
+            let Common { memory, claim, guesses, .. } = &mut *pool.common.lock();
             memory.observe(paces.copy_s(0, tokens.store as usize));
             claim.placed(query.now, rank);
+            guesses.note_placed(is_guess);
         }
         let compute_from = pool.hasten(query, best, &paces, &mut plan);
         if pool.catalog().is_some() {

@@ -4,6 +4,7 @@ mod choice;
 mod claim;
 mod endpoints;
 mod errands;
+mod guesses;
 mod history;
 mod in_flight;
 mod memory;
@@ -17,7 +18,6 @@ mod score;
 mod sessions;
 mod sides;
 mod stalls;
-mod starvation;
 mod survey;
 
 #[cfg(test)]
@@ -43,6 +43,7 @@ pub use stalls::{MOST_AGEING, Stalls};
 
 use self::claim::OwnClaim;
 use self::endpoints::{Endpoint, Endpoints};
+use self::guesses::Guesses;
 use self::history::History;
 use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
@@ -50,7 +51,6 @@ use self::offers::Offers;
 use self::popularity::Popularity;
 use self::retries::Retries;
 use self::sessions::Sessions;
-use self::starvation::Starvation;
 use self::survey::Survey;
 use crate::admission::{Door, MOST_DISTANCE};
 use quillpath_core::catalog::Catalog;
@@ -161,8 +161,8 @@ struct Common {
     /// The whole fleet is not searched again before this.
     search_at: Time,
     memory: MemoryShortage,
-    starvation: Starvation,
     retries: Retries,
+    guesses: Guesses,
     claim: OwnClaim,
 }
 
@@ -174,8 +174,8 @@ impl Pool {
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
-            starvation: Starvation::default(),
             retries: Retries::default(),
+            guesses: Guesses::default(),
             claim: OwnClaim::default(),
         });
         Self {

@@ -6,14 +6,15 @@
 use std::time::Duration;
 
 use super::Pool;
-use super::starvation::FEWEST_WORKERS;
 use crate::admission::median;
 use quillpath_core::wire::{Load, Shortage, Slot};
 use quillpath_core::{DEADLINE, Time};
 use quillpath_index::stream::Leases;
 
-/// One router's second tries may take this share of the fleet's time, and so many seconds of one
-/// worker's at once.
+/// In a smaller fleet, a few slow workers could pass for all.
+const FEWEST_WORKERS: usize = 100;
+/// All routers' second tries may take this share of the fleet's time, and each one's so many seconds of
+/// one worker's at once.
 const SHARE: f32 = 0.05;
 const BURST_S: f32 = 60.0;
 /// So much more is kept for requests with less than [`PRESSING`] left. A stream is only slowed.
@@ -28,7 +29,7 @@ pub(super) struct Retries {
     spent_s: f32,
     at: Time,
     /// The part of its pace that the median busy worker loses. An idle one cannot tell.
-    loss: f32,
+    pub loss: f32,
     /// The part of the time that the median worker's answers lose.
     pub usual_slip: f32,
 }
@@ -67,10 +68,11 @@ impl Pool {
 
     /// Whether a request with so much time `left` may begin a second try.
     pub(super) fn may_retry(&self, now: Time, left: Duration) -> bool {
+        let share = self.door.per_router(SHARE);
         let common = &mut *self.common.lock();
         let Retries { spent_s, at, .. } = &mut common.retries;
         let passed_s = (now - std::mem::replace(at, now.max(*at))).as_secs_f32();
-        *spent_s = (*spent_s - SHARE * common.slots.len() as f32 * passed_s).max(0.0);
+        *spent_s = (*spent_s - share * common.slots.len() as f32 * passed_s).max(0.0);
         *spent_s < BURST_S + if left < PRESSING { RESERVE_S } else { 0.0 }
     }
 

@@ -58,6 +58,13 @@ pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
     USUAL_ANSWER_TOKENS * token_s * (slip - 2.0 * usual - Shortage::SLIGHT).max(0.0)
 }
 
+/// What a copy costs beyond its pace in a fleet whose busy workers lose this part of theirs, at both
+/// ends. An idle worker cannot tell that it is short of CPU too, and so would draw sessions away.
+/// Their copies would take more CPU, until nearly every turn moved.
+pub(super) fn starved_copy_s(candidate: &Candidate, loss: f32) -> f32 {
+    MOVING * candidate.estimate.copy.seconds * ((1.0 - loss.min(0.99)).powi(-2) - 1.0)
+}
+
 /// Keeps errors of measurement from choosing between equal engines. One that seemed slower would
 /// get no work, and so would never be measured again. A cache of untold size is likewise taken to
 /// be like the smallest of the others.
@@ -102,8 +109,6 @@ pub struct Candidate {
     pub can_pin_all: bool,
     /// Its memory is being kept for an older request.
     pub is_claimed: bool,
-    /// The part of its full pace that `pace` is.
-    pub share: f32,
     /// An engine's, with the blocks that it is about to compute.
     pub cache: Option<CacheUse>,
     /// Lowest wins.
@@ -155,7 +160,6 @@ impl Candidate {
             is_idle: load.offer.is_some() && load.crowding == 0.0 && load.queue.used == 0,
             can_pin_all: load.has_memory(demand, u64::from(tokens.fast) / BLOCK_TOKENS as u64),
             is_claimed: false,
-            share: load.share(),
             cache,
             score,
         }

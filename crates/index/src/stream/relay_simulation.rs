@@ -370,7 +370,8 @@ impl Fleet {
         let mut credit = vec![[0; PROMPTS]; self.nodes.len()];
         for (prompt, keys) in self.prompts.iter().enumerate() {
             let usable = |slot: Slot| self.is_credited(router, slot.0 as usize);
-            for (slot, blocks) in self.routers[router].index.lookup(keys).deepest(usize::MAX, 0, usable)
+            for (slot, blocks) in
+                self.routers[router].index.lookup(keys).deepest(usize::MAX, 0, usable)
             {
                 credit[slot.0 as usize][prompt] = blocks as usize;
             }
@@ -385,7 +386,8 @@ impl Fleet {
 
     /// For each node, the routers with which it exchanges anything in the next two seconds.
     fn links_in_use(&mut self) -> Vec<Vec<usize>> {
-        let counts = |it: &Node| Vec::from_iter(it.wires.iter().map(|it| it.up.count + it.down.count));
+        let counts =
+            |it: &Node| Vec::from_iter(it.wires.iter().map(|it| it.up.count + it.down.count));
         let before = Vec::from_iter(self.nodes.iter().map(counts));
         self.run_for(secs(2));
         let used = |(node, before): (_, Vec<_>)| {
@@ -467,15 +469,15 @@ fn starts_idles_and_keeps_the_five_seconds(size @ (nodes, routers): (usize, usiz
 
     fleet.run_for(secs(3));
     let messages = |fleet: &Fleet| -> usize {
-        let wires = fleet.nodes.iter().map(|it| &it.wires).chain(&fleet.trunks).flatten();
+        let wires = fleet.nodes.iter().flat_map(|it| &it.wires);
         wires.map(|it| it.up.count + it.down.count).sum()
     };
     let before = messages(&fleet);
     fleet.run_for(secs(3));
     let each_second = (messages(&fleet) - before) / 3;
-    println!("{each_second} messages a second while idle");
-    // Probing every pair would take 2.7 for each.
-    assert!(each_second < nodes * routers, "{each_second}");
+    println!("{each_second} messages a second on idle workers' links");
+    // One probe and its answer come to 2.7 a second.
+    assert!(each_second < 3 * nodes, "{each_second}");
 
     let until = fleet.now + secs(6);
     fleet.routers[0].paused_until = until;

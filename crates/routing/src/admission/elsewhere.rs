@@ -47,6 +47,11 @@ impl Door {
         traffic
     }
 
+    /// One router's equal part of something that all share.
+    pub fn per_router(&self, whole: f32) -> f32 {
+        self.0.lock().line.elsewhere.mean(whole)
+    }
+
     /// Takes the latest report of each other router that is still heard.
     pub fn hear<'a>(&self, reports: impl Iterator<Item = &'a Traffic>) {
         let (mut sum, mut awaited) = (Elsewhere::default(), 0_u64);

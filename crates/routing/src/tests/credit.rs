@@ -73,7 +73,7 @@ fn a_turn_whose_worker_stays_away_after_a_stall_goes_elsewhere_once_the_rest_are
 }
 
 #[test]
-fn a_miss_waits_while_the_index_lacks_many_live_workers_but_is_not_refused_for_that() {
+fn a_miss_waits_while_the_index_lacks_many_live_workers_and_then_guesses() {
     for (unindexed, waits) in [(5, false), (50, true)] {
         let mut rig = conversation();
         let leases = &rig.router.leases;
@@ -82,6 +82,24 @@ fn a_miss_waits_while_the_index_lacks_many_live_workers_but_is_not_refused_for_t
         assert_eq!(matches!(rig.ask(), Action::Wait), waits);
         assert!(!waits || matches!(rig.follow(0..FLEET, 6 * SECOND), Action::Start(_)));
     }
+}
+
+#[test]
+fn few_of_many_misses_are_placed_while_the_index_stays_partial() {
+    let mut rig = conversation();
+    (0..FLEET).for_each(|slot| rig.router.leases.credit_until(Slot(slot), Time::ZERO));
+    let mut requests = Vec::from_iter((0..50).map(|_| request(rig.router.now, Duration::ZERO)));
+    let mut placed = 0;
+    while !requests.is_empty() {
+        rig.pass(0..FLEET, SECOND / 4);
+        rig.report_now(&idle());
+        requests.retain_mut(|it| {
+            let action = it.step(Cue::Timer, &mut rig.router);
+            placed += usize::from(matches!(action, Action::Start(_)));
+            matches!(action, Action::Wait)
+        });
+    }
+    assert!((8..20).contains(&placed), "{placed}");
 }
 
 #[test]

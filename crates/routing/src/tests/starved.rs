@@ -1,7 +1,7 @@
 //! A large fleet in which some workers are short of CPU.
 
 use quillpath_core::scheduler::Occupancy;
-use quillpath_core::wire::{Event, ExtentId, Update};
+use quillpath_core::wire::{Event, ExtentId, Traffic, Update};
 
 use super::request::{Rig, SECOND, at_pace, request};
 use super::waits::streaming_among;
@@ -10,17 +10,19 @@ use super::*;
 const FLEET: u32 = 400;
 
 /// So many workers run at a fifth of their pace, and each holds one long prefix. Those prefixes get
-/// all the traffic. Returns how many of the last hundred turns go to an idle worker.
+/// all the traffic. Returns how many of the first hundred turns go to an idle worker.
 fn turns_that_leave(starved: u32) -> usize {
     let (pool, index, leases) = (Pool::new(1), Index::new(usize::MAX), &Leases::default());
     let (now, tenant) = (Time::ZERO, &Tenant::new("tenant"));
-    let load = |slot: Slot| at_pace(if slot.0 < starved { 0.2 } else { 1.0 });
+    let busy = Load { seats: Occupancy::new(1, 1000), ..at_pace(0.2) };
+    let load = |slot: Slot| if slot.0 < starved { busy.clone() } else { at_pace(1.0) };
     for slot in (0..FLEET).map(Slot) {
         leases.answered(slot, now);
         leases.credit_until(slot, now + quillpath_index::stream::LEASE);
         pool.join(slot, member(slot));
         pool.report(now, slot, load(slot));
     }
+    pool.errands(now, leases);
     let hold = |holder| {
         let keys: Vec<_> = BlockKey([1; 16]).chain(&vec![holder; 35_200]).collect();
         let short_hashes = keys[..2000].iter().map(|key| key.short_hash()).collect();
@@ -39,8 +41,7 @@ fn turns_that_leave(starved: u32) -> usize {
         pool.report(now, slot, load(slot));
         slot.0 >= starved
     };
-    let left: Vec<_> = prompts.iter().cycle().take(1000).map(leaves).collect();
-    left[900..].iter().filter(|&&it| it).count()
+    prompts.iter().cycle().take(100).map(leaves).filter(|&it| it).count()
 }
 
 #[test]
@@ -49,8 +50,8 @@ fn turns_leave_the_few_starved_holders_of_hot_prefixes() {
 }
 
 #[test]
-fn turns_stay_when_most_of_the_fleet_is_starved() {
-    assert_eq!(turns_that_leave(300), 0);
+fn turns_stay_from_the_first_when_a_large_fleets_busy_workers_are_starved() {
+    assert_eq!(turns_that_leave(160), 0);
 }
 
 /// Where a short prompt goes, if the first of three workers is the nearest by 0.5 s.
@@ -114,6 +115,17 @@ fn second_tries(share: f32, cue: impl Fn() -> Cue) -> usize {
 fn all_silent_streams_move_in_a_sound_fleet_and_few_in_a_starved_one() {
     assert_eq!(second_tries(0.9, || Cue::Timer), 200);
     assert!(second_tries(0.1, || Cue::Timer) < 10);
+}
+
+#[test]
+fn routers_share_one_budget_for_second_tries() {
+    let seconds_to_repay = |others: usize| {
+        let pool = Rig::new(FLEET).router.pool;
+        pool.door.hear(vec![Traffic::default(); others].iter());
+        (0..2).for_each(|_| pool.spend_on_retry(55.0));
+        (0..).find(|&it| pool.may_retry(Time::ZERO + it * SECOND, DEADLINE))
+    };
+    assert_eq!([0, 22].map(seconds_to_repay), [Some(3), Some(58)]);
 }
 
 #[test]

@@ -106,7 +106,7 @@ pub struct Line {
     usage: Usage,
     /// The part of all tenants' usage that was not turns.
     new_work: Fading,
-    elsewhere: Elsewhere,
+    pub(super) elsewhere: Elsewhere,
     served: Meter,
     usual: MeanUsage,
     /// On other requests, and on patient ones.

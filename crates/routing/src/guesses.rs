@@ -1,0 +1,28 @@
+//! The ration of requests that a router places without seeing the fleet.
+//!
+//! Such a request is probably copied or computed again. If the router lost its credit to a shortage,
+//! that work keeps the shortage going. If it did not, prompts that are really new must get through.
+
+use quillpath_core::Time;
+
+/// One guess is earned in each second, and one by so many requests that are placed.
+const ONE_IN: f32 = 16.0;
+const MOST_SAVED: f32 = 8.0;
+
+#[derive(Default)]
+pub(super) struct Guesses {
+    spent: f32,
+    at: Time,
+}
+
+impl Guesses {
+    pub fn has_one(&mut self, now: Time) -> bool {
+        self.spent = (self.spent - (now - self.at).as_secs_f32()).max(0.0);
+        self.at = self.at.max(now);
+        self.spent < MOST_SAVED
+    }
+
+    pub fn note_placed(&mut self, is_guess: bool) {
+        self.spent = (self.spent - ONE_IN.recip()).max(0.0) + f32::from(is_guess);
+    }
+}
