@@ -59,6 +59,8 @@ pub struct Uplink {
     pub reporter: Reporter<NodeId, Outbox>,
     incarnation: Incarnation,
     links: BTreeMap<NodeId, Link>,
+    /// The run of each router that it last linked to.
+    runs: BTreeMap<NodeId, Incarnation>,
     roster: Roster,
     report_is_due: bool,
     has_changed: bool,
@@ -74,6 +76,7 @@ impl Uplink {
             reporter: Reporter::new(Incarnation(seed)),
             incarnation: Incarnation(seed),
             links: BTreeMap::new(),
+            runs: BTreeMap::new(),
             roster: Roster::default(),
             report_is_due: false,
             has_changed: false,
@@ -111,8 +114,10 @@ impl Uplink {
             (Message::Welcome { incarnation, pools, follows }, _) => {
                 self.unlink(from, body, now);
                 self.links.insert(from, Link { router: incarnation, pools, follows });
+                let ended = self.runs.insert(from, incarnation).filter(|&it| it != incarnation);
+                ended.inspect(|&it| self.reporter.forget(it));
                 if follows {
-                    self.reporter.add(from, Incarnation(0), Outbox::default());
+                    self.reporter.add(from, incarnation, Outbox::default());
                 }
             }
             (Message::Gone, _) | (Message::Close, Some(_)) => {
