@@ -61,13 +61,15 @@ class Link(asyncio.Protocol):
 
 
 class Http1(Link):
-    chat: Chat
+    chat = Chat(0, 0)
     is_kept = True
 
     def send(self, chat: Chat) -> None:
         key, body = compose()
         head = b"POST %s HTTP/1.1\r\nhost: localhost\r\nauthorization: %s\r\n" % (PATH, key)
         self.chat = chat
+        if self.transport.is_closing():
+            chat.done.set()
         self.transport.writelines([head, b"content-length: %d\r\n\r\n" % len(body), body])
 
     def data_received(self, data: bytes) -> None:

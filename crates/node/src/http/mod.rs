@@ -54,7 +54,7 @@ use crate::renewal::{Loaded, Renewed};
 
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
-use self::drain::{Peer, until};
+use self::drain::until;
 use self::express::Express;
 use self::socket::{Ending, Socket};
 use self::two::Places;
@@ -383,10 +383,9 @@ impl<H: Handler> Server<H> {
     ) -> bool {
         connection.note_shared();
         let shared = &two::Shared::new(self.places.clone(), self.limits.write_time);
-        let peer = Peer::default();
+        let peer = &shared.peer;
         let mut protocol = two::Protocol::new(&mut *socket, shared.clone(), |mut request| {
             connection.touch();
-            peer.note(request.headers());
             if peer.is_python() && self.is_late.load(Ordering::Relaxed) {
                 request.extensions_mut().insert(TooLate);
             }

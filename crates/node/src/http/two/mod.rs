@@ -37,6 +37,7 @@ pub use self::places::{Claimed, Places};
 use self::session::{Opened, STREAMS, Session};
 use self::stream::Responder;
 pub use self::stream::Upload;
+use super::drain::Peer;
 use super::{Direct, Inbound, Outlet};
 use crate::cores::{self, Seat};
 use crate::lateness;
@@ -56,6 +57,7 @@ thread_local! {
 
 /// What a connection's task shares with its streams.
 pub struct Shared {
+    pub(super) peer: Peer,
     session: Mutex<Session>,
     /// That of the connection's task.
     seat: Option<Seat<'static>>,
@@ -75,6 +77,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(places: Arc<Places>, write_time: Duration) -> Arc<Self> {
         Arc::new(Self {
+            peer: Peer::default(),
             session: Session::new().into(),
             seat: cores::seat(),
             places,
@@ -244,6 +247,7 @@ where
             |declared| Upload { shared: shared.clone(), stream, declared, is_declined: false };
         let mut request =
             request.map(|declared| Inbound::of_stream(has_body.then(|| upload(declared))));
+        shared.peer.note(request.headers());
         request.extensions_mut().insert(Outlet::new(shared.clone(), stream));
         let response = (self.handle)(request);
         let responding = Responder::new(shared.clone(), stream).respond(response, is_head);
@@ -254,7 +258,11 @@ where
         self.busy_at.take_if(|it| it.elapsed() > NARROW_TIME);
         let session = &mut *shared.session.lock();
         session.adopt(stream, task);
-        session.set_narrow(self.busy_at.is_some());
+        // Python's client fails even while a window is below zero for a moment.
+        match self.busy_at.is_some() && !shared.peer.is_python() {
+            true => session.narrow(),
+            false => session.end_narrowing(),
+        }
     }
 
     /// It is ready once all has left, and then says whether the connection is over.

@@ -26,6 +26,8 @@ const ROUND_BYTES: usize = 1024;
 const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
 /// What it may send afterwards. No body is longer.
 const GRANT_BYTES: usize = 1 << 30;
+/// Fewer streams than this keep their wide windows.
+pub const CROWD: usize = 8;
 
 // RFC 9113, sections 6.5.2, 6.8 and 6.9.
 const MAX_CONCURRENT_STREAMS: u16 = 3;
@@ -50,6 +52,8 @@ pub struct Session {
     blocked: Vec<u32>,
     sends: u64,
     is_narrow: bool,
+    /// The frames of settings that the client has yet to acknowledge.
+    unheard: usize,
     farewell: Farewell,
 }
 
@@ -109,6 +113,7 @@ impl Session {
             blocked: Vec::new(),
             sends: 0,
             is_narrow: false,
+            unheard: 0,
             farewell: Farewell::Unsaid,
         };
         session.declare(&[
@@ -125,15 +130,35 @@ impl Session {
         let spell = |&(name, value): &(u16, usize)| {
             name.to_be_bytes().into_iter().chain((value as u32).to_be_bytes())
         };
+        self.unheard += 1;
         self.output.frame(SETTINGS, 0, 0, &Vec::from_iter(settings.iter().flat_map(spell)));
     }
 
-    /// Says whether bodies are to stay with the client until they are asked for.
-    pub fn set_narrow(&mut self, is_narrow: bool) {
-        if std::mem::replace(&mut self.is_narrow, is_narrow) != is_narrow {
-            let window = if is_narrow { NARROW_BYTES } else { WINDOW_BYTES };
-            self.declare(&[(INITIAL_WINDOW_SIZE, window)]);
+    /// Has bodies stay with the client until they are asked for, if there are enough to crowd the
+    /// connection.
+    ///
+    /// That takes from the windows of the uploads under way, and some clients fail if one falls below
+    /// zero. So those are granted their bodies first, and so is any that crosses the change.
+    pub fn narrow(&mut self) {
+        if !self.is_narrow && self.streams.len() >= CROWD {
+            Vec::from_iter(self.streams.keys().copied())
+                .into_iter()
+                .for_each(|it| self.let_come(it));
+            self.is_narrow = true;
+            self.declare(&[(INITIAL_WINDOW_SIZE, NARROW_BYTES)]);
         }
+    }
+
+    pub fn end_narrowing(&mut self) {
+        if std::mem::take(&mut self.is_narrow) {
+            self.declare(&[(INITIAL_WINDOW_SIZE, WINDOW_BYTES)]);
+        }
+    }
+
+    /// Whether the client has been told to keep this body for now.
+    pub fn is_withheld(&self, stream: u32) -> bool {
+        let arriving = self.streams.get(&stream).and_then(|it| it.arriving.as_ref());
+        self.is_narrow && arriving.is_some_and(|it| !it.is_granted)
     }
 
     pub fn newest_stream(&self) -> u32 {
@@ -207,6 +232,7 @@ impl Session {
                 }
                 self.output.frame(SETTINGS, ACK, 0, &[]);
             }
+            Frame::Settings(_) => self.unheard = self.unheard.saturating_sub(1),
             Frame::Ping(ping) if !ping.is_ack() => self.output.frame(PING, ACK, 0, ping.payload()),
             Frame::Ping(ping) if self.farewell == Farewell::Said => {
                 if *ping.payload() == FAREWELL_PING {
@@ -214,7 +240,7 @@ impl Session {
                 }
             }
             Frame::PushPromise(_) | Frame::Data(_) => return Err(Reason::PROTOCOL_ERROR),
-            Frame::Settings(_) | Frame::Ping(_) | Frame::GoAway(_) | Frame::Priority(_) => {}
+            Frame::Ping(_) | Frame::GoAway(_) | Frame::Priority(_) => {}
         }
         Ok(None)
     }
@@ -274,6 +300,7 @@ impl Session {
             stream,
             Stream { task: None, arriving, reply, window, blocked: None, sent_at: 0 },
         );
+        (self.is_narrow && self.unheard > 0).then(|| self.let_come(stream));
         Ok(Some(Opened { stream, request, has_body }))
     }
 

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::frames::*;
+use super::session::CROWD;
 use super::uploads::WINDOW_BYTES;
 use super::*;
 
@@ -368,18 +369,21 @@ async fn bodies_that_nobody_has_asked_for_hold_up_no_other_at_a_busy_router() {
             echo(request).await
         });
         let mut sender = client(socket, [1 << 20; 2]).await;
-        let mut send = async |request: hyper::http::request::Builder| {
+        let mut send = async |request: hyper::http::request::Builder, bytes| {
             let (response, mut body) =
                 sender.send_request(request.body(()).unwrap(), false).unwrap();
-            body.send_data(vec![7; 131_000].into(), true).unwrap();
+            body.send_data(vec![7; bytes].into(), true).unwrap();
             sleep(MOMENT).await;
             (response, body)
         };
         let mut waiting = Vec::new();
-        for _ in 1..STREAMS {
-            waiting.push(send(post(Some(131_000)).header("in-line", "yes")).await);
+        for _ in 0..CROWD {
+            waiting.push(send(post(None).header("in-line", "yes"), 0).await);
         }
-        let (response, _body) = send(post(Some(131_000))).await;
+        for _ in CROWD + 1..STREAMS {
+            waiting.push(send(post(Some(131_000)).header("in-line", "yes"), 131_000).await);
+        }
+        let (response, _body) = send(post(Some(131_000)), 131_000).await;
         assert_eq!(timeout(MOMENT, response).await.is_ok(), is_busy);
     }
 }
@@ -448,4 +452,36 @@ async fn an_outlet_sends_only_after_what_the_body_gave_and_within_the_window() {
     assert!(!outlet.try_send(b"!"));
     assert_eq!(read_all(&mut body).await.unwrap(), b"one two three");
     assert!(!outlet.try_send(b"late"));
+}
+
+/// The frames that a busy router sends, by kind and stream, when it has been sent these heads in turn.
+async fn replies_to_heads(agent: &str, turns: &[usize]) -> Vec<Vec<(u8, u32)>> {
+    let mut socket = served(1 << 20, true, |request| sleep(MOMENT * 99).then(|()| echo(request)));
+    let (block, mut streams) = ([POST, &field("user-agent", agent)].concat(), (1..).step_by(2));
+    let (mut all, mut sent) = (Vec::new(), [PREFACE, &frame(SETTINGS, ACK, 0, &[])].concat());
+    for &heads in [0].iter().chain(turns) {
+        sent.extend(
+            streams.by_ref().take(heads).flat_map(|it| frame(HEADERS, END_HEADERS, it, &block)),
+        );
+        socket.write_all(&std::mem::take(&mut sent)).await.unwrap();
+        let (mut bytes, mut frames) = (Vec::new(), Vec::new());
+        _ = timeout(MOMENT, socket.read_to_end(&mut bytes)).await;
+        while let Some(&[_, _, length, kind, _, a, b, c, d]) = bytes.first_chunk() {
+            frames.push((kind, u32::from_be_bytes([a, b, c, d])));
+            bytes.drain(..HEADER_BYTES + usize::from(length));
+        }
+        all.push(frames);
+    }
+    all.split_off(1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn narrowing_takes_nothing_from_an_upload_under_way_and_spares_pythons_client() {
+    let grants =
+        |streams: std::ops::Range<usize>| streams.map(|it| (WINDOW_UPDATE, 2 * it as u32 + 1));
+    let mut replies = replies_to_heads("gateway", &[CROWD - 1, 1, 1]).await;
+    assert_eq!(replies[1].pop(), Some((SETTINGS, 0)));
+    replies[1].sort_unstable();
+    assert_eq!(replies, [0..0, 0..CROWD, CROWD..CROWD + 1].map(|it| Vec::from_iter(grants(it))));
+    assert_eq!(replies_to_heads("python-httpx", &[2 * CROWD]).await, [[]]);
 }
