@@ -313,9 +313,8 @@ impl Claim {
         }
     }
 
-    /// Whether its connection has more requests in flight than curl or Python's clients put on one.
     pub fn is_a_gateways(&self) -> bool {
-        self.0.state.lock().claims > 100
+        self.0.state.lock().claims > super::CLIENTS_STREAMS
     }
 }
 

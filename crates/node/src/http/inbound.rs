@@ -40,11 +40,6 @@ impl Inbound {
         self.is_http2
     }
 
-    /// Whether it stays with its client until it is asked for, so that declining it saves all its bytes.
-    pub fn is_withheld(&self) -> bool {
-        matches!(&self.source, Some(Source::Two(upload)) if upload.is_withheld())
-    }
-
     /// Says that only its end is of interest, so further pieces may be left out.
     pub fn skip(&self) {
         if let Some(Source::Two(upload)) = &self.source {

@@ -54,7 +54,7 @@ use crate::renewal::{Loaded, Renewed};
 
 use self::connections::Connections;
 use self::departure::{Probes, Probing};
-use self::drain::until;
+use self::drain::{Peer, until};
 use self::express::Express;
 use self::socket::{Ending, Socket};
 use self::two::Places;
@@ -69,6 +69,8 @@ pub const BUFFER_BYTES: usize = 32 * 1024;
 pub const UNSENT_BYTES: usize = 32 * 1024;
 /// An HTTP/1 connection reads so many times before other tasks run, while each read brings so much.
 const READS_IN_A_ROW: (usize, usize) = (10, 4096);
+/// Clients such as curl and Python's put no more requests on a connection. One with more is a gateway's.
+const CLIENTS_STREAMS: usize = 100;
 /// How long the rest of a refused request is read and discarded.
 const LINGER: Duration = Duration::from_secs(5);
 /// A notice of a turn is read for this long after its HTTP/1 client has left.
@@ -383,9 +385,10 @@ impl<H: Handler> Server<H> {
     ) -> bool {
         connection.note_shared();
         let shared = &two::Shared::new(self.places.clone(), self.limits.write_time);
-        let peer = &shared.peer;
+        let peer = Peer::default();
         let mut protocol = two::Protocol::new(&mut *socket, shared.clone(), |mut request| {
             connection.touch();
+            peer.note(request.headers());
             if peer.is_python() && self.is_late.load(Ordering::Relaxed) {
                 request.extensions_mut().insert(TooLate);
             }

@@ -78,15 +78,13 @@ impl Upload {
         (self.body.size_hint().lower() as usize).min(self.most_bytes)
     }
 
-    /// Reads a refused body and keeps none of it, which costs less than a new connection. That still takes
-    /// a quarter of what an answer does, so over HTTP/2 a gateway is told not to send a long one. So is a
-    /// flood that has yet to send it, and a tenant with many on other connections if the router is busy.
-    /// If it is not, that tenant's refusal goes first.
+    /// Reads a refused body and keeps none of it, which costs less than a new connection. Over HTTP/2
+    /// that takes a quarter of what an answer does, so a gateway is told not to send a long one. So is a
+    /// tenant with many on other connections, if the router is busy. If not, its refusal goes first.
     pub async fn discard(&mut self, room: &Reservation, patience: Patience, limit: Duration) {
         let is_dear = self.body.is_http2() && self.declared_bytes() > BUFFER_BYTES;
         let place = is_dear.then(|| room.account.turns.discards.try_acquire()).transpose();
-        let is_floods = || room.account.turns.is_in_flood(patience) && self.body.is_withheld();
-        if is_dear && (room.claim.is_a_gateways() || is_floods())
+        if is_dear && room.claim.is_a_gateways()
             || place.is_err() && lateness::current() > lateness::BUSY
         {
             return self.body.decline();

@@ -37,7 +37,6 @@ pub use self::places::{Claimed, Places};
 use self::session::{Opened, STREAMS, Session};
 use self::stream::Responder;
 pub use self::stream::Upload;
-use super::drain::Peer;
 use super::{Direct, Inbound, Outlet};
 use crate::cores::{self, Seat};
 use crate::lateness;
@@ -57,7 +56,6 @@ thread_local! {
 
 /// What a connection's task shares with its streams.
 pub struct Shared {
-    pub(super) peer: Peer,
     session: Mutex<Session>,
     /// That of the connection's task.
     seat: Option<Seat<'static>>,
@@ -77,7 +75,6 @@ pub struct Shared {
 impl Shared {
     pub fn new(places: Arc<Places>, write_time: Duration) -> Arc<Self> {
         Arc::new(Self {
-            peer: Peer::default(),
             session: Session::new().into(),
             seat: cores::seat(),
             places,
@@ -247,7 +244,6 @@ where
             |declared| Upload { shared: shared.clone(), stream, declared, is_declined: false };
         let mut request =
             request.map(|declared| Inbound::of_stream(has_body.then(|| upload(declared))));
-        shared.peer.note(request.headers());
         request.extensions_mut().insert(Outlet::new(shared.clone(), stream));
         let response = (self.handle)(request);
         let responding = Responder::new(shared.clone(), stream).respond(response, is_head);
@@ -258,8 +254,7 @@ where
         self.busy_at.take_if(|it| it.elapsed() > NARROW_TIME);
         let session = &mut *shared.session.lock();
         session.adopt(stream, task);
-        // Python's client fails even while a window is below zero for a moment.
-        match self.busy_at.is_some() && !shared.peer.is_python() {
+        match self.busy_at.is_some() {
             true => session.narrow(),
             false => session.end_narrowing(),
         }

@@ -14,8 +14,8 @@ use super::frames::{ACK, Event, GOAWAY, LONGEST_READ_BYTES, PING, Piece, SETTING
 use super::heads;
 use super::output::Output;
 use super::uploads::{Uploads, WINDOW_BYTES};
-use crate::http::BUFFER_BYTES;
 use crate::http::inbound::CutShort;
+use crate::http::{BUFFER_BYTES, CLIENTS_STREAMS};
 
 /// Requests in flight on one connection.
 pub const STREAMS: usize = 256;
@@ -26,8 +26,6 @@ const ROUND_BYTES: usize = 1024;
 const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
 /// What it may send afterwards. No body is longer.
 const GRANT_BYTES: usize = 1 << 30;
-/// Fewer streams than this keep their wide windows.
-pub const CROWD: usize = 8;
 
 // RFC 9113, sections 6.5.2, 6.8 and 6.9.
 const MAX_CONCURRENT_STREAMS: u16 = 3;
@@ -134,13 +132,13 @@ impl Session {
         self.output.frame(SETTINGS, 0, 0, &Vec::from_iter(settings.iter().flat_map(spell)));
     }
 
-    /// Has bodies stay with the client until they are asked for, if there are enough to crowd the
-    /// connection.
+    /// Has a gateway keep its bodies until they are asked for.
     ///
-    /// That takes from the windows of the uploads under way, and some clients fail if one falls below
-    /// zero. So those are granted their bodies first, and so is any that crosses the change.
+    /// That takes from the windows of the uploads under way, so those are granted their bodies first, and
+    /// so is any that crosses the change. Its window may still be below zero for a moment, which the
+    /// protocol allows and some clients do not survive. So theirs never narrow.
     pub fn narrow(&mut self) {
-        if !self.is_narrow && self.streams.len() >= CROWD {
+        if !self.is_narrow && self.streams.len() > CLIENTS_STREAMS {
             Vec::from_iter(self.streams.keys().copied())
                 .into_iter()
                 .for_each(|it| self.let_come(it));
@@ -153,12 +151,6 @@ impl Session {
         if std::mem::take(&mut self.is_narrow) {
             self.declare(&[(INITIAL_WINDOW_SIZE, WINDOW_BYTES)]);
         }
-    }
-
-    /// Whether the client has been told to keep this body for now.
-    pub fn is_withheld(&self, stream: u32) -> bool {
-        let arriving = self.streams.get(&stream).and_then(|it| it.arriving.as_ref());
-        self.is_narrow && arriving.is_some_and(|it| !it.is_granted)
     }
 
     pub fn newest_stream(&self) -> u32 {

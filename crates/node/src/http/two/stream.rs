@@ -39,10 +39,6 @@ impl Upload {
         self.shared.session.lock().poll_body(self.stream, cx.waker())
     }
 
-    pub fn is_withheld(&self) -> bool {
-        self.shared.session.lock().is_withheld(self.stream)
-    }
-
     pub fn skip(&self) {
         self.shared.session.lock().skip_body(self.stream);
     }

@@ -14,10 +14,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::frames::*;
-use super::session::CROWD;
 use super::uploads::WINDOW_BYTES;
 use super::*;
 
+/// The fewest streams that show a gateway.
+const CROWD: usize = crate::http::CLIENTS_STREAMS + 1;
 const MOMENT: Duration = Duration::from_millis(100);
 /// A POST to `/` over HTTP.
 const POST: &[u8] = b"\x83\x86\x84";
@@ -455,13 +456,13 @@ async fn an_outlet_sends_only_after_what_the_body_gave_and_within_the_window() {
 }
 
 /// The frames that a busy router sends, by kind and stream, when it has been sent these heads in turn.
-async fn replies_to_heads(agent: &str, turns: &[usize]) -> Vec<Vec<(u8, u32)>> {
+async fn replies_to_heads(turns: &[usize]) -> Vec<Vec<(u8, u32)>> {
     let mut socket = served(1 << 20, true, |request| sleep(MOMENT * 99).then(|()| echo(request)));
-    let (block, mut streams) = ([POST, &field("user-agent", agent)].concat(), (1..).step_by(2));
+    let mut streams = (1..).step_by(2);
     let (mut all, mut sent) = (Vec::new(), [PREFACE, &frame(SETTINGS, ACK, 0, &[])].concat());
     for &heads in [0].iter().chain(turns) {
         sent.extend(
-            streams.by_ref().take(heads).flat_map(|it| frame(HEADERS, END_HEADERS, it, &block)),
+            streams.by_ref().take(heads).flat_map(|it| frame(HEADERS, END_HEADERS, it, POST)),
         );
         socket.write_all(&std::mem::take(&mut sent)).await.unwrap();
         let (mut bytes, mut frames) = (Vec::new(), Vec::new());
@@ -476,12 +477,11 @@ async fn replies_to_heads(agent: &str, turns: &[usize]) -> Vec<Vec<(u8, u32)>> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn narrowing_takes_nothing_from_an_upload_under_way_and_spares_pythons_client() {
+async fn only_a_gateways_windows_narrow_and_its_uploads_under_way_are_granted_first() {
     let grants =
         |streams: std::ops::Range<usize>| streams.map(|it| (WINDOW_UPDATE, 2 * it as u32 + 1));
-    let mut replies = replies_to_heads("gateway", &[CROWD - 1, 1, 1]).await;
+    let mut replies = replies_to_heads(&[CROWD - 1, 1, 1]).await;
     assert_eq!(replies[1].pop(), Some((SETTINGS, 0)));
     replies[1].sort_unstable();
     assert_eq!(replies, [0..0, 0..CROWD, CROWD..CROWD + 1].map(|it| Vec::from_iter(grants(it))));
-    assert_eq!(replies_to_heads("python-httpx", &[2 * CROWD]).await, [[]]);
 }
