@@ -49,3 +49,9 @@ The first run refused 11% at 35,000 a second, with 21 routers. It said little of
 **The smallest fleet that answers it.** In the first run a router took 1.35 cores and 1.3 ms for each chat. Routers held at 830 chats a second each, and refused at 1,670. So we take 36, at 1,110 each. Workers took 61 cores, so 30 machines of 8 will do in place of 40. Generators stay beside the routers, since a chat's 90 packets and 176 KB would cost more in the network's tunnels than the generator does. A fifth more machines are started, and those that lose the most time to their hosts are given back.
 
 **A smaller question, before the third run.** In the second, routers' threads queued for a core while a third of their machine was idle. Our own machine does not do that, so only those machines can say whether fewer threads, tied threads, cores that never halt or HTTP/2 would cure it. One router and 150 workers are enough, on 20 cores. We run four such fleets, since machines differ.
+
+## The question for the third run
+
+Since the second, workers report through a relay, slow links stay open, routers hold their streams when credit is short, and a chat costs a router less. On one machine, 2,400 workers and 24 routers run out of cores in the warm-up, so it cannot say whether that is enough.
+**Does the fleet now hold 40,000 a second, and recover from faults at that rate? If not, what gives way?** We take 32 routers, at 1,250 chats each, with HTTP/2 and affinity, and 40 machines for workers.
+The generators do not follow weights. Each shares its router's machine, so passing a chat on would cost that machine about as much, in the tunnels, as serving it.

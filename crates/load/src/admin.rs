@@ -114,9 +114,12 @@ impl Workers {
 
     /// Gives each worker its own speed again, and `usual` to a bridge, which has none.
     pub async fn restore(&self, workers: &[Hastened], usual: f64) -> anyhow::Result<()> {
-        let calls =
-            workers.iter().map(|it| self.set_one_speed(&it.admin, it.own_speed.unwrap_or(usual)));
-        let is_done = all(calls).await.iter().all(Option::is_some);
+        // One lost call among thousands must not end a run.
+        let restore = async |it: &Hastened| {
+            let call = || self.set_one_speed(&it.admin, it.own_speed.unwrap_or(usual));
+            call().await.is_some() || call().await.is_some()
+        };
+        let is_done = all(workers.iter().map(restore)).await.into_iter().all(|is_done| is_done);
         ensure!(is_done, "some workers did not go back to their own speed");
         Ok(())
     }

@@ -8,6 +8,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use serde::Serialize;
 
 pub use self::run::{FastTiers, Run, Setup, Step};
@@ -99,7 +100,7 @@ pub struct Moment {
 impl Report {
     pub fn of(mut run: Run) -> Self {
         let fleet = run.setup.fleet;
-        let mut steps: Vec<_> = run.steps.iter().map(|step| StepReport::of(step, &fleet)).collect();
+        let mut steps: Vec<_> = run.steps.par_iter().map(|it| StepReport::of(it, &fleet)).collect();
         let Shard { index, count } = run.shard;
         let replayed = |step: &StepReport| {
             let Summary { tokens, answered, .. } = step.summary;
