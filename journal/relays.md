@@ -81,6 +81,21 @@ That machine's host withheld about five cores in the first run and three in the 
 **Limits' calls and lookups did not move to the trunk,** though the plan said so. A request waits for each, and the trunk's thread naps for up to 3 ms at each end and may be behind a snapshot.
 The link for lookups is now silent while there are none. The limits' greetings stay on their own link, since they are what shows that link's order and life, but all leave at the same beat.
 
+## The fault checks
+
+`bench/run faults --large` has workers use relays, and adds seven faults that are aimed at the busiest one. The checks are unchanged, and a cut between two routers excuses nothing.
+
+| `--quick --large` with | Faults | Stalest credit | Breaches |
+|---|--:|--:|---|
+| `--load 0.5`, before the keep-alives | 81 | 2.61 s | Four routers did not credit a store's chunk at one moment. Another prompt's sample shows that store without a chunk just then, and with it 0.3 s later |
+| `--load 0.5` | 81 | 2.96 s | None |
+| `--bridged --load 0.5`, relays' faults and cuts | 44 | 3.79 s | None |
+| `--routers 9 --skew --load 0.4`, the same with limits and a purge | 47 | See right | Seven routers credited a store as it came back, after crediting nothing for the 14 s that it was dead. Its first sample, 0.15 s later, lacked those blocks, and no router credited them from then on |
+
+Stores do not use relays. Both breaches look like a change between two samples, which the checker dates wrongly, but the records cannot prove that.
+
+In the simulation of relays, 250 schedules of stalls, delays, losses, pauses and restarts never see credit 5 s old, and each ends with one relay for each worker. Its other tests fail without the repeated batches, or without the limit on a worker's own link.
+
 ## Where the time goes
 
 The floor for an idle fleet is one probe and one answer for each worker in 0.75 s, and one write each way on each trunk in 0.25 s. That is 10,800 writes a second, or about 0.4 cores with their wake-ups.
@@ -89,4 +104,5 @@ Each router must also take in every worker's echo and load, 76,800 a second in a
 ## What is left
 
 - A bridge with several engines still has links for each. One for all would divide every figure here by their number.
+- **Idling takes 2.7 cores, against a target of 2.5.** The profile is flat. A router's task for each worker still wakes every 0.75 s to see that all is well, and the count of credited workers is still a walk every 50 ms.
 - An echo carries the worker's load to every router, even if that has not changed.

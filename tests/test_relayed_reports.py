@@ -84,3 +84,39 @@ def test_links_that_relays_keep_silent_outlast_every_timeout_and_a_frozen_worker
         finally:
             os.kill(cluster.workers[0].pid, signal.SIGCONT)
         await_relays(routers)
+
+
+def test_workers_that_a_proxy_cuts_off_lose_their_credit_though_relays_still_pass(nodes):
+    listen, large = nodes.address(), "--partition-from-workers=1"
+    proxy = nodes.proxy(listen)
+    behind = nodes.router("--advertise", proxy.address, large, listen=listen)
+    others = [nodes.router(large) for _ in range(3)]
+    for _ in range(WORKERS):
+        nodes.worker("--routers", ",".join([proxy.address, *(it.listen for it in others)]))
+    nodes.ready()
+    await_relays([behind, *others])
+    until = time.monotonic() + 8
+    while time.monotonic() < until:
+        assert metric(behind, "streams_credited") == WORKERS
+        time.sleep(0.05)
+
+    with proxy.cut():
+        time.sleep(5)
+        assert metric(behind, "streams_credited") == 0
+        assert [metric(it, "streams_credited") for it in others] == [WORKERS] * 3
+    await_relays([behind, *others])
+
+
+def test_routers_with_no_nodes_meet_only_when_their_ledgers_differ(nodes):
+    first = nodes.router()
+    proxy = nodes.proxy(first.listen)
+    nodes.router("--join", proxy.address)
+    nodes.ready()
+    time.sleep(6)
+    met = len(proxy.sockets)
+    time.sleep(28)
+    assert len(proxy.sockets) == met
+
+    nodes.router("--join", first.listen)
+    eventually(lambda: len(proxy.sockets) > met, "a trade of the newcomer's entry")
+    eventually(lambda: len(first.call("/status").json()["cluster"]["routers"]) == 3, "all three")
