@@ -180,7 +180,13 @@ impl Directory {
             self.open_trunk(&network, &address).await
         {
             trunks.dialled.lock().insert(address.clone(), Some((trunk, sender)));
+            let mut listed = Time::ZERO;
             while let Some(message) = receiver.recv().await {
+                // An address stays listed while it answers, even if no node vouches for it.
+                if clock::now() - listed >= LISTING_INTERVAL {
+                    listed = clock::now();
+                    self.members.lock().vouch(vec![address.clone()], listed);
+                }
                 if relay != self.incarnation {
                     self.hear(&address, &message);
                 }
@@ -205,7 +211,7 @@ impl Directory {
             return None;
         };
         let trunk = self.trunks.paths.lock().open(relay)?;
-        _ = sender.send(&ToRouter::Subscribe(self.incarnation, network.advertised()));
+        _ = sender.send(&ToRouter::Subscribe(self.incarnation));
         Some((trunk, relay, (sender, receiver)))
     }
 
@@ -224,8 +230,7 @@ impl Directory {
     /// Serves another router's trunk to its end.
     pub(super) async fn relay_for(self: Arc<Self>, (sender, mut receiver): Link) {
         _ = sender.send(&FromRouter::Relay(self.incarnation));
-        let Ok(Some(ToRouter::Subscribe(router, address))) =
-            timeout(STALL_LIMIT, receiver.recv()).await
+        let Ok(Some(ToRouter::Subscribe(router))) = timeout(STALL_LIMIT, receiver.recv()).await
         else {
             return;
         };
@@ -237,15 +242,9 @@ impl Directory {
             relay.forget(router);
         }
         self.trunks.has_news.notify_one();
-        let mut listed = Time::ZERO;
         while let Ok(Some(ToRouter::Reading(reading))) = timeout(STALL_LIMIT, receiver.recv()).await
         {
             relaying.lock().relay.hear(router, reading);
-            // A router stays listed while it speaks, even if there is no node to vouch for it.
-            if clock::now() - listed >= LISTING_INTERVAL {
-                listed = clock::now();
-                self.members.lock().vouch(vec![address.clone()], listed);
-            }
         }
         sender.close();
         let Relaying { relay, subscribers, .. } = &mut *relaying.lock();

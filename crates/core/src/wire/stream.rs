@@ -314,8 +314,8 @@ pub enum ToRouter {
     LacksDisk(bool),
     /// From a worker, for the routers that this one has named in [`FromRouter::Probes`].
     Bundle(Bundle),
-    /// From another router, with its address, on a trunk. It then sends only readings.
-    Subscribe(Incarnation, Arc<str>),
+    /// From another router, on a trunk. It then sends only readings.
+    Subscribe(Incarnation),
     Reading(Reading),
 }
 
