@@ -19,6 +19,8 @@ LOADS = {
     "turn, Messages": ["--form=turn-messages", *TURN, "--rate=150"],
     "turn, chat": ["--form=turn-chat", *TURN, "--rate=150"],
     "turn, Responses": ["--form=turn-responses", *TURN, "--rate=150"],
+    "long chat": [*SEEN, "--tokens=160000", "--rate=150"],
+    "long turn": ["--form=turn-messages", *TURN, "--calls=700", "--rate=100"],
     "refusal": [*SEEN, "--rate=1500"],
     # What the first and the last would cost if a body's bytes cost nothing.
     "short chat": [*SEEN, "--rate=800", "--tokens=200"],

@@ -43,3 +43,5 @@ At 6,000 a second on a crowded machine, 3,391 and 7,385 of 71,504 requests had n
 **Cost.** A request at a busy router waits for one more round of its thread's tasks.
 
 **Given up** beyond that. A refusal has to read its request, so some rate always outruns it. The test of that is expected to fail. For the same reason, HTTP/2 uploads are still reset: reading them is what made responses late.
+
+Most of the lateness on new connections had another cause, which [router-shedding](../router-shedding.md) describes with its fix. The expected failure remains for pipelined requests.

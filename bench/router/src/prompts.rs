@@ -51,6 +51,9 @@ pub struct Args {
     /// Tokens before the question, of which a sixth are the system prompt
     #[arg(long, default_value_t = 36_000)]
     tokens: usize,
+    /// The calls with which an agent's conversation begins. Each has about 240 tokens.
+    #[arg(long, default_value_t = 100)]
+    pub calls: usize,
     /// With Zipf popularity. With none, no two prompts share even their first block
     #[arg(long, default_value_t = 300)]
     pub repositories: usize,
@@ -113,7 +116,7 @@ impl Prompts {
             popularity: shares.collect(),
             tools,
             varies: args.vary,
-            sessions: Sessions::new(args.form, args.repositories),
+            sessions: Sessions::new(args.form, args.repositories, args.calls),
         })
     }
 

@@ -10,11 +10,12 @@ use serde_json::{Value, json};
 use crate::MODEL;
 use crate::prompts::Form;
 
-/// A conversation begins with the first of these, and gives way to another at the second.
-const CALLS: Range<usize> = 100..300;
+/// A conversation gives way to another when it has gained so many.
+const MORE_CALLS: usize = 200;
 
 pub struct Sessions {
     form: Form,
+    calls: Range<usize>,
     all: Vec<Mutex<Session>>,
 }
 
@@ -27,10 +28,13 @@ struct Session {
 }
 
 impl Sessions {
-    pub fn new(form: Form, count: usize) -> Option<Self> {
+    pub fn new(form: Form, count: usize, first_calls: usize) -> Option<Self> {
         let all = (0..count).map(|_| Mutex::default()).collect();
-        matches!(form, Form::TurnChat | Form::TurnMessages | Form::TurnResponses)
-            .then_some(Self { form, all })
+        matches!(form, Form::TurnChat | Form::TurnMessages | Form::TurnResponses).then_some(Self {
+            form,
+            calls: first_calls..first_calls + MORE_CALLS,
+            all,
+        })
     }
 
     /// `escaped` gives the inside of a JSON string of about so many tokens.
@@ -44,9 +48,9 @@ impl Sessions {
             return vec![turn.clone()];
         }
         let wanted = match *calls {
-            0 => fastrand::usize(CALLS),
-            made if made < CALLS.end => made + 1,
-            _ => CALLS.start,
+            0 => fastrand::usize(self.calls.clone()),
+            made if made < self.calls.end => made + 1,
+            _ => self.calls.start,
         };
         if wanted != *calls + 1 {
             (*calls, *body) = (0, self.opening(text).into());
