@@ -16,15 +16,20 @@ Each entry records one design decision: the problem, the options that were tried
 | [stream-cost](stream-cost.md) | What do 2,400 event streams cost? Mostly wake-ups, so they have their own links and are read in batches |
 | [decisions](decisions.md) | Why were decisions slow beside updates? More from waiting for a thread than for the lock |
 | [partitions](partitions.md) | Must every router hold the whole index? No, a large fleet divides it by each prompt's first key |
-| [fleet-links](fleet-links.md) | Why do 24 routers sink a fleet? The ledger's gossip, timeouts and a lease for every pair. Two designs were tried, and neither has landed |
+| [fleet-links](fleet-links.md) | Why do 24 routers sink a fleet? The ledger's gossip, timeouts and a lease for every pair. Of two designs, we chose a relay |
+| [relays](relays.md) | How do more routers cost a worker nothing? It reports through one, and routers share a trunk |
+| [fleet-joining](fleet-joining.md) | How does a fleet start and recover? Slowness closes no link, and a stream goes on over the next |
+| [lost-credit](lost-credit.md) | What does a router do without its leases? It keeps streams in place, and holds what it cannot place |
+| [placing-sessions](placing-sessions.md) | Where does a new session begin? Where it evicts least |
 | [moving-jobs](moving-jobs.md) | Does moving queued jobs raise the rate? No, so it was left out |
 | [eviction](eviction.md) | What should fast memory keep? What is likely to be hit, weighed by the cost of a miss. Prediction gains little |
 | [restoring](restoring.md) | How does an evicted context return in time? By loading, computing and relaying at once |
 | [cells](cells.md) | How does a fleet span regions? As several clusters, between which only prompts and answers cross |
+| [finding-copies](finding-copies.md) | How does a lost region's conversation find its copy? Its cold home asks the heir |
 
 ## Admission and fairness
 
-These are in order of time. The last three describe today's design.
+These are in order of time. Those from `admission` on describe today's design.
 
 | Entry | Question and outcome |
 |---|---|
@@ -38,6 +43,9 @@ These are in order of time. The last three describe today's design.
 | [order](order.md) | Why were quiet tenants still refused? The line was not served in its own order, and now is |
 | [forgiving](forgiving.md) | Why did one cold prompt put a quiet tenant behind fifty floods? It was more than each of them got |
 | [burst-or-overload](burst-or-overload.md) | Is a paused router's backlog an overload? No, an overload needs depth, and routers are told of pauses |
+| [slow-workers](slow-workers.md) | Why did a slow host keep its share? Its measure drifted back while it idled |
+| [link-grants](link-grants.md) | Why did long copies starve? Nothing bounded a link's whole queue |
+| [seat-grants](seat-grants.md) | How many streams may workers without CPU take? As many as keep their pace |
 
 ## Deadlines and failover
 
@@ -65,6 +73,10 @@ These are in order of time. The last three describe today's design.
 | [large-fleets](large-fleets.md) | Why had a large fleet become dearer? Idle wake-ups and a storm of copies |
 | [many-cores](many-cores.md) | Do streams scale to many cores? Each change's gain, beside a measured floor |
 | [router-overload](router-overload.md) | What should a router without CPU do? Queue requests before reading them |
+| [router-shedding](router-shedding.md) | Why did a busy router answer nobody? Its backlog lay where it could not see it |
+| [passing-load](passing-load.md) | How does a slow router get less? It tells its balancer a weight |
+| [body-passes](body-passes.md) | How near is a body to one read and one hash? Each pass, and what became of it |
+| [builds](builds.md) | How is a release built? With thin link-time optimisation, and optionally a profile |
 | [router-resources](router-resources.md) | What else runs out? Connections and memory, which are now shared out by tenant |
 | [request-cost](request-cost.md) | Can one body exhaust a router? Not once values are counted and templates run on fuel |
 | [cost-of-fixes](cost-of-fixes.md) | What did a long series of fixes cost? About a quarter more CPU for a long cached chat |
@@ -96,6 +108,7 @@ These are in order of time. The last three describe today's design.
 | [folding](folding.md) | Can a whole response be made from a stream? Yes, where the two are known to agree, so its start is no longer inferred |
 | [stop-strings](stop-strings.md) | Who applies stop strings? vLLM still stops, and the bridge trims the text |
 | [served-credit](served-credit.md) | How are sessions kept without matching events? The bridge credits the keys that its engine served |
+| [engine-capacity](engine-capacity.md) | How much does an engine hold? What it says of every tier, in its own tokens |
 | [slots-and-windows](slots-and-windows.md) | What of llama.cpp's slots and hybrid models? Each has its own rule for credit |
 | [sharing-an-engine](sharing-an-engine.md) | When may tenants share an engine? When it shows that no cache lies behind it |
 | [first-tenant](first-tenant.md) | Who gets an engine that cannot be shared? The first tenant, recorded under its weights' name. **Superseded** by [declared-owners](declared-owners.md) |
