@@ -14,7 +14,7 @@ import h2.events
 import pytest
 from clients import KEYS, bearer, expected, prompt_of
 from cluster import up
-from fleet import pair
+from fleet import metric, pair
 from h2.settings import SettingCodes
 
 STREAMS = 300
@@ -135,3 +135,4 @@ def test_streams_that_share_writes_pass_stalled_ones_and_outlive_a_killed_worker
     for stream, data in zip(streams, gateway.data.values(), strict=True):
         stream.take(data)
         assert stream.text == stream.answer
+    assert metric(cluster.routers[0], "direct_writes") > 0

@@ -22,7 +22,8 @@ const END_HEADERS: u8 = 4;
 const FRAME_BYTES: usize = 16_384;
 // From the static table of RFC 7541.
 const POST_OVER_HTTP: [u8; 2] = [0x83, 0x86];
-const STATUS_200: u8 = 0x88;
+/// A head opens with the table's entry, or empties the client's own table and spells the status out.
+const STATUS_200: [&[u8]; 2] = [b"\x88", b"\x20\x08\x03200"];
 
 pub struct Http2 {
     streams: HashMap<u32, Stream>,
@@ -93,7 +94,9 @@ impl Protocol for Http2 {
             rest = after;
             match (kind, self.streams.get_mut(&id)) {
                 (DATA, Some(stream)) => stream.take(payload, now, &mut tally.seen),
-                (HEADERS, Some(stream)) if payload[0] == STATUS_200 => tally.accept(stream),
+                (HEADERS, Some(stream)) if STATUS_200.iter().any(|it| payload.starts_with(it)) => {
+                    tally.accept(stream)
+                }
                 (RST_STREAM, _) => self.unsent.retain(|it| it.0 != id),
                 (GOAWAY, _) if payload[4..8] != [0; 4] => {
                     eprintln!("told to go away: {}", payload.escape_ascii())

@@ -1,7 +1,7 @@
 //! Parsing an engine's chat completion, or its chunks.
 //!
 //! Nearly all of a stream's chunks differ from the one before in a single string. Those are compared
-//! with it, which takes a tenth of the time.
+//! with it, which takes half of the time.
 
 use hyper::StatusCode;
 use quillpath_splice::Mould;
