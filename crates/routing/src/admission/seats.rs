@@ -25,9 +25,14 @@ pub(super) struct Seats {
     excused: f32,
 }
 
+/// Quiet tenants' seats come on top of the limit, or each cut would take those from the others again.
+fn with_reserve(limit: f32) -> usize {
+    (limit * RESERVE as f32 / (RESERVE - 1) as f32).ceil() as usize
+}
+
 impl Seats {
     pub fn has_one_for(&self, standing: &Standing) -> bool {
-        let seats = Occupancy::new(self.taken, self.limit.map_or(0, |it| it.ceil() as usize));
+        let seats = Occupancy::new(self.taken, self.limit.map_or(0, with_reserve));
         seats.has_room(standing.priority, standing.keeps_seats(), 1)
     }
 
@@ -42,24 +47,23 @@ impl Seats {
         let slip = Meter::share_since(now - then, before, reported);
         self.excused -= (self.excused - reported).max(0.0) / 4.0;
         let taken = self.taken as f32;
+        let is_kept = self.limit.is_none_or(|it| self.taken <= with_reserve(it));
         if slip <= LATE_SLIP + 2.0 * self.excused {
             (self.calm_rounds, self.late_rounds) = (self.calm_rounds + 1, 0);
             let growth = 1.0 + SEAT_GROWTH * self.calm_rounds as f32;
             // A cut was needless if they are on time before it has taken effect.
-            let carried = |limit| {
-                if taken > limit + 1.0 { taken * (1.0 + 1.0 / (RESERVE - 1) as f32) } else { limit }
-            };
-            let grown = self.limit.map(|it| carried(it) * growth);
+            let grown = self.limit.map(|it| growth * if is_kept { it } else { taken });
             self.limit = grown.filter(|&it| it < 2.0 * taken.max(FEWEST_SEATS));
-        } else if self.limit.is_none_or(|it| taken <= it + 1.0) {
+        } else if is_kept {
             (self.calm_rounds, self.late_rounds) = (0, self.late_rounds + 1);
             if self.late_rounds > VAIN_CUTS && self.excused < slip.min(MOST_EXCUSED_SLIP) {
                 (self.excused, self.limit, self.late_rounds) =
                     (slip.min(MOST_EXCUSED_SLIP), None, 0);
             } else if self.limit.is_some() || self.late_rounds > 1 {
                 // One late round may be a pause of the hosts.
-                let cut = slip.clamp(SEAT_CUTS.start, SEAT_CUTS.end);
-                self.limit = Some((taken * (1.0 - cut)).max(FEWEST_SEATS));
+                let cut = slip.max(SEAT_CUTS.start * self.late_rounds as f32).min(SEAT_CUTS.end);
+                let used = self.limit.map_or(taken, |it| it.min(taken));
+                self.limit = Some((used * (1.0 - cut)).max(FEWEST_SEATS));
             }
         }
     }

@@ -15,10 +15,10 @@ pub const LATE_SLIP: f32 = 0.05;
 pub const MOST_EXCUSED_SLIP: f32 = 0.25;
 /// The limit on seats changes this often.
 pub const SEAT_ROUND: Duration = Duration::from_secs(1);
-/// A late round cuts it by the slip, within these bounds.
-pub const SEAT_CUTS: Range<f32> = 0.1..0.5;
+/// A late round cuts it by the slip, within these bounds. The lower counts once for each such round in a row.
+pub const SEAT_CUTS: Range<f32> = 0.05..0.5;
 /// It grows by this part in the first round that is on time, by twice that in the second, and so on.
-pub const SEAT_GROWTH: f32 = 0.005;
+pub const SEAT_GROWTH: f32 = 0.0075;
 /// A slip that outlasts so many late rounds is not the answers' doing.
 pub const VAIN_CUTS: u32 = 4;
 /// So few answers take no host's CPU.
