@@ -32,3 +32,7 @@ A conversation that has no turn between its time to move and the drain's end sti
 
 Only the home times a request, and silence takes 2 s to count as a loss, so a refusal could come after 10.5 s. [An earlier fix](bugs/cut_cell_refuses.md) had the home speak more often at the end, and was fooled by the first router's own stalls.
 Links already count unanswered probes, and that count stands still with the router. Between the deadline and the tenth second, one missed probe is now enough.
+
+## Without copies
+
+Losing one of three regions at 60% refused none of the survivors' own turns, and 21.4% of the displaced ones, where an ideal fleet refuses 18.2%. The survivors' worst 30 s had a p90 of 1.4 s, which misses the aim of 1 s as before.

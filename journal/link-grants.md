@@ -39,3 +39,22 @@ At first an overload shed any request that had been passed for that long. That c
 For compute, a place in line does predict the wait. So only a request that waits for a link or [a seat](seat-grants.md) is shed for its time.
 
 Outside an overload, a request with 6 s left needs no grant, so the rule refuses nothing by itself. Bridges report their reads in the same queue, and get the same rule.
+
+## The same rule for compute and engines' seats
+
+Four stand-in engines of 32 seats, behind bridges, carry about 21 turns a second. At 1.5 to 3 times that they still answer as many, but 11 to 18 a second are good, and waits are 4 to 6 s at p90. **That misses the aim of 90%.**
+
+I tried granting nothing, in a full fleet, while a peer's short job had waited at that worker for 0.5 s, or a long turn for 1 s. Good answers rose from 13 to 16 a second on average, in one pair of runs on crowded cores.
+But in the simulator a quiet tenant's cold prompts then missed their limit beside five floods of turns, and the fleet idled for up to 3% of the time. It is kept only as the commit "Try granting nothing while a worker's peers have waited".
+
+## Shedding still outlasts a shortage
+
+Grants do nothing for [that bug](bugs/shedding_outlasts_shortage.md), since its queues are in the hosts' networks and not at workers. With links of 1.5 times, four simulated seeds recover in 3 to 7 s, as before.
+One congested fault check on crowded cores recovered from all seven dips within 2 s. It missed the limit of 3 s after starved workers (5 s) and the burst (4 s), and refusals took 3.7 s at p90 while workers starved.
+
+Two of its tests ask for more than any end to shedding can give:
+
+- With links of 1.25 times, the second seed misses the limits and refuses 217 requests with **no shortage at all** (`--seconds 0`).
+- With links of a hundred times, the burst still takes 4 s on both seeds tried. Nothing may be shed in its first two seconds, and what is let in then must be computed with the spare quarter of the fleet.
+
+A refused turn's tokens also come back with the next turn. Eight seconds at half of the traffic leave four seconds of them, and a spare quarter needs 16 s to carry those if all come back.

@@ -22,7 +22,9 @@ Refusals ended within seconds of the excess, and the next 15 s had a p90 of 0.44
 ## The rule
 
 Once a second, a router takes out of the reported slip what it remembers of earlier seconds. Without that, one shortage would be paid for four times.
-Where answers share processors, a slip of *s* means that 1 − *s* of them fit, so that is the cut. No further cut is made until the last has taken effect. The limit then grows by 0.5%, 1%, 1.5% and so on, which stays near the edge at first and is soon out of the way. In the run above it went between 139 and 214 at each of two routers.
+Where answers share processors, a slip of *s* means that 1 − *s* of them fit, so that is the cut. No further cut is made until the last has taken effect. The limit then grows by 0.75%, 1.5% and so on, which stays near the edge at first and is soon out of the way.
+
+The run above had cuts of at least a tenth, and took quiet tenants' reserve out of the limit each time. A second run of that rule, with the machine far busier, gave only 13.8 good answers a second. Its log showed three slips of 5 to 7% cutting the limit from 109 to 77. So a cut is now at least 5%, then 10% and 15%, and the reserve comes on top.
 
 ## A slip that answers do not cause
 
