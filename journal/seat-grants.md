@@ -25,6 +25,7 @@ Once a second, a router takes out of the reported slip what it remembers of earl
 Where answers share processors, a slip of *s* means that 1 − *s* of them fit, so that is the cut. No further cut is made until the last has taken effect. The limit then grows by 0.75%, 1.5% and so on, which stays near the edge at first and is soon out of the way.
 
 The run above had cuts of at least a tenth, and took quiet tenants' reserve out of the limit each time. A second run of that rule, with the machine far busier, gave only 13.8 good answers a second. Its log showed three slips of 5 to 7% cutting the limit from 109 to 77. So a cut is now at least 5%, then 10% and 15%, and the reserve comes on top.
+That gave 24.0 good answers a second of 34.0 answered, and 33 in its best half minute. The machine's other work varied too much for these three runs to rank the two rules, or to show 90% of the peak.
 
 ## A slip that answers do not cause
 
