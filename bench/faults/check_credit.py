@@ -6,7 +6,7 @@ periods. A fault's start is known exactly.
 """
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
@@ -120,6 +120,10 @@ def check(record: Record, verdict: Verdict) -> None:
         grouped[row["marker"]][row["node"]].append(row)
         if row["ranges"] is not None:
             answers[row["node"]].append(row["asked"])
+    # A node that starts again can report to routers before it is next sampled.
+    for fault in (fault for fault in record.faults if fault.effect == "starting"):
+        for node in fault.nodes:
+            insort(answers[node], fault.start)
     evictions: dict[str, list[Fault]] = defaultdict(list)
     for fault in (fault for fault in record.faults if fault.name == "evict"):
         evictions[fault.nodes[0]].append(fault)
