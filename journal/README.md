@@ -180,6 +180,8 @@ These are in order of time. Those from `admission` on describe today's design.
 | [scale](scale.md) | What broke on the way to 40,000 requests a second? Routers' front doors, and not routing |
 | [full-size-streams](full-size-streams.md) | Do editors' streamed chats hold at full size? The plan, and the one command for each host that runs it |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, where does the time of each phase, request and machine go, beside the limit? |
+| [passing-load](passing-load.md) | How does a router that is short of CPU get its balancer to send it less? |
+| [generator-cost](generator-cost.md) | What does a streamed chat cost the generator, and why not less? |
 | [three-regions](three-regions.md) | Do cells hold at full size? Not at 8,000 a second on machines that were short of CPU |
 | [crates](crates.md) | How is the code divided? By role, with the decisions in crates that do no I/O |
 | [tests-after-0.2.0](tests-after-0.2.0.md) | What did independent tests of 0.2.0 and its fixes find? Every group of fixes had regressions |

@@ -26,3 +26,28 @@ The first two were tried on three crowded cores, where all four routers were oft
 | **The same, of its lateness over twice the median of the others'** | Kept. Routers already tell each other a summary every second, which gained one field. When all are late, none moves |
 
 **A trap.** With the last rule HAProxy still refused 168 of 4,800, against 267 without. Its agent check gives up after its own interval, 100 ms, and the starved router took up to 1 s to answer. With `timeout check 3s` it refused none.
+
+## Behind real balancers
+
+`bench/run balance` on the quiet machine, three runs at a time on ten cores each, with a quick build of 1592557f. Four routers of one core take 1,600 chats a second for 32 s, about 51,000 in all.
+For 20 s of those, one router shares its core with two busy neighbours. No request failed, and no answer was wrong.
+
+| Balancer | Refused | Extra wait p99 | The slow router's share of the answers |
+|---|---|---|---|
+| HAProxy, hashing conversations | 4,108, 3,638, 3,645 | 1.9 to 2.1 s | 16% |
+| The same, with bounded loads | 8,357 | 2.1 s | 16% |
+| HAProxy, least connections | 17,870 | 2.7 s | 17% |
+| **HAProxy, hashing and following weights** | **1,363, 0, 0** | 2.3, 0.38, 0.37 s | 12 to 15% |
+| The same, at a fifth of a core | 0 | 0.67 s | 10% |
+| A router that is paused for 40 ms in 60: without weights, and with | 4,118, and 0 | 2.3 s, and 0.30 | 15%, and 12% |
+| nginx, sending a refused request to another router | 0 | 1.9 s | 8% |
+| `load --balance` | 0 | 0.06 s | 14% |
+
+- **One run of three missed.** In its round the host withheld the most time, and the run beside it also had twice its usual wait at p90. We did not find which router refused.
+- Counting connections makes it worse. We think that a router which refuses has few open, and so draws more.
+- nginx refuses nothing, but only after requests have waited for their first refusal.
+- Every wait behind HAProxy here includes up to 200 ms for which it held the first token back. `option http-no-delay` ends that: p90 was then 18 ms, at a low rate on our own machine.
+
+**When all four are overloaded,** weights should change nothing. On the quiet machine one run with them refused 7,493, and one without 4,023. Three pairs in turn on our own crowded cores refused 2,127, 5,611 and 1,656 with them, and 1,350, 3,167 and 4,439 without. All weights were whole at the end of each. So we see no cost, but the spread would hide one of a third.
+
+**Not shown:** weights at full size, where each generator shares its router's machine. A router's weight also stays whole if half of the others are as late as it is.
