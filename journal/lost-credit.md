@@ -112,3 +112,22 @@ At full size, routers credited 120 to 1,100 nodes of 2,404 from the 18th second 
 
 **With its credit kept, each router learnt too slowly that the fleet was starved.** The price of a copy went by the last 256 requests of that router alone. It stood at 0.02 to 0.4 s for the first 25 s, where the workers' pace called for about 5 s.
 Each router also had 5% of the whole fleet's time for races, so 24 had 120%. Copies are now priced by the median busy worker, which every router knows within a report, and the budget is divided by the routers. That deletes `starvation.rs`.
+
+The relay's part of the cure is that a router keeps its relays while many workers are late. With all of these, the warm-up of 16 routers on four cores still took 100 s in one run, and credit still came and went.
+That fleet's routers take half of its cores at a light load, so it is a harsher case than the full size. We did not time the two changes to prices apart.
+
+**What failed.** Workers at `nice` 10 keep the routers' credit, and gained no time in two runs. The ration of guesses did nothing for the warm-up either, since a closed loop that is stuck asks for fewer guesses than it allows.
+
+## Ten thousand workers
+
+No machine of ours could run 10,000 workers as processes. Each allows 20,000 open files, and a router needs two for each node. So we ran the state machines of streams, relays and leases at that size, with 48 routers that each have an index:
+
+    cargo test -p quillpath-index -- --ignored --nocapture ten_thousand
+
+| On a virtual clock, where a message takes up to 50 ms | |
+|---|--:|
+| Every router credits every worker after | 17 s |
+| Messages on idle workers' links | 26,651 a second, where probing each pair would take 1.28 million |
+| The stalest credit, with a twelfth of the workers frozen, a twelfth cut off from one router, and a router frozen | 2.45 s |
+
+The start's time is that of 32 snapshots at once, at one round trip each. This run has no handshakes, no CPU and no requests, so it says nothing of what 960,000 connections cost to open.
