@@ -91,7 +91,9 @@ We also tried putting the waiting misses in the door's line, where an overload w
 ## The price
 
 While a router stays partial, a new prompt waits up to 6 s for nothing, and past the ration it is refused although workers have room. A stream whose worker really dies during a stall moves 2 s after the others are back, and after 6.3 s of silence at the latest.
-A fleet of eight nodes or fewer is never shaken, and behaves as before.
+The same holds for every prompt of a partition whose routers take over 1.2 s to answer.
+
+A fleet of eight nodes or fewer behaves as before, since no lookup can overlook many there. The first version forgot that for unanswered partitions: with one worker and slow links between routers, a first token took 6.6 s, which `test_slow_links_between_routers_cost_a_request_one_wait` found.
 
 ## The warm-up
 
@@ -117,6 +119,31 @@ The relay's part of the cure is that a router keeps its relays while many worker
 That fleet's routers take half of its cores at a light load, so it is a harsher case than the full size. We did not time the two changes to prices apart.
 
 **What failed.** Workers at `nice` 10 keep the routers' credit, and gained no time in two runs. The ration of guesses did nothing for the warm-up either, since a closed loop that is stuck asks for fewer guesses than it allows.
+
+## At full size
+
+This is one run of 69940460, which also has the work on relays, links and seats. So the gains are not these rules' alone. The first column is the relay's trial, from [fleet-links.md](fleet-links.md).
+
+| | Target | Before | Now |
+|---|---|--:|--:|
+| Warm-up, s | That of four routers, 25 to 32 | 75, 112 | 50 |
+| A stall at 1,500 a second: within the limits after, s | 10 | Not in 19 | 10 |
+| Refused, of about 48,000 | | 10,870 | 4,472, all for `no_worker` |
+| Attempts left for silence | | 5,385 | 316 |
+| Tokens copied for a request | | 14,024 | 240 |
+| Computed over never seen | | 2.42 | 1.06 |
+| A fifth turn cold at 1,900 a second: refused or failed | Under 10%, and none | | 0 |
+| 8% of the workers freeze at 1,900 a second: within the limits after, s | 5 | | 0, with none refused or failed |
+| The stalest credit of a frozen worker, s | 5 | | 1.8 |
+| All routers restart at 1,500 a second: ready after, s | 10 | 11.3 | **34, and never within the limits** |
+
+The wave filled 28 cores, and the same rate with frozen workers 20, which is 63% where the target says 70%.
+
+**The stall meets its target with no slack.** The machine was full from 3 to 9 s after the links had returned, and credit stood between 1,500 and 2,400. It serves the waiting requests then, and workers report directly until their relays pass again.
+**The warm-up is halved and not cured.** Routers still credited only 1,400 to 2,000 nodes through most of it.
+
+**A restart of all routers under load is worse than in the trial.** It refused 21,540 of 48,000 requests, and computed 1.5 times what was new. So little was scattered, but the routers took 34 s to be ready. We did not trace that.
+A worker is handed to a relay only once it is credited, so all 57,600 pairs probably report directly while the snapshots are taken. The scaled fleet was ready in 5.6 s and within the limits in 13.
 
 ## Ten thousand workers
 

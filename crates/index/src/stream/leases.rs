@@ -79,7 +79,9 @@ impl Leases {
     /// Whether `lookup` could miss many live holders, so that finding none proves nothing.
     pub fn may_overlook(&self, lookup: &Lookup<'_>, now: Time) -> bool {
         let sight = self.sight(now);
-        lookup.is_partial().map_or(sight.lacks_credit(), |it| it || sight.lacks_nodes())
+        lookup
+            .is_partial()
+            .map_or(sight.lacks_credit(), |it| it && sight.has_many() || sight.lacks_nodes())
     }
 
     /// The clock reading as of which the index shows the node, unless its stream is out of step.

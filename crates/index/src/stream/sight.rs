@@ -43,6 +43,11 @@ impl Sight {
         nodes > FEW.max(self.nodes / FEW_IN)
     }
 
+    /// Whether even a lookup that sees nothing could overlook many.
+    pub(super) fn has_many(&self) -> bool {
+        self.are_many(self.nodes)
+    }
+
     /// Whether a node's silence is no sign that it has failed.
     pub fn is_shaken(&self) -> bool {
         self.are_many(self.nodes - self.steady) && 3 * self.returned >= self.steady
