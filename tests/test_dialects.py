@@ -155,18 +155,20 @@ def test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind(nodes, fa
         return True
 
     router, struck = nodes.router(), nodes.engine(**like(first))
-    nodes.bridge(struck, "--engine-owner=default")
+    other = nodes.engine(**like("vllm" if first == "llamacpp" else "llamacpp"))
+    nodes.bridge(struck, "--engine-owner=default"), nodes.bridge(other)
     nodes.ready()
     tools = [{"type": "function", "name": it["name"], "parameters": {}} for it in TOOLS]
     choice = {"type": "function", "name": "read"}
-    asked = {"input": "Go on. " * 20_000, "tools": tools, "tool_choice": choice}
-    # The engine that has served a prompt is tried first.
+    # The engine that has served a prompt is tried first. Both have joined by then, since a prompt's
+    # keys follow the commonest kind of engine.
     struck.on_request = lambda handler, body: handler.answer(body | {"max_tokens": 1})
-    assert ask(router, path="/v1/responses", **asked).status == 200
-    other = nodes.engine(**like("vllm" if first == "llamacpp" else "llamacpp"))
-    nodes.bridge(other)
-    nodes.ready()
-    struck.on_request, struck.seen = fail, []
+    for number in range(40):
+        asked = {"input": f"{number}. " + "Go on. " * 20_000, "tools": tools, "tool_choice": choice}
+        assert ask(router, path="/v1/responses", **asked).status == 200
+        if struck.seen:
+            break
+    struck.on_request, struck.seen, other.seen = fail, [], []
     answer = ask(router, path="/v1/responses", **asked)
     assert struck.seen and answer.status == 200, answer.body
     assert json.loads(answer.body)["output"][0]["type"] == "function_call"
