@@ -14,7 +14,7 @@ Only the last was built.
 | Copy to every other region | The disk grows with the number of regions |
 | While a region is lost, send whatever is cold to its heir | The survivors' own new conversations are cold too, and would leave their region for ten minutes |
 | Tell all routers where each copy lies | Hundreds of thousands of entries at every router, which a restart loses |
-| **Ask the heir how much of the prompt it lacks** | One round trip and one copy of the body, once for each conversation, and only during a loss or a drain |
+| **Ask the heir how much of the prompt it lacks** | One round trip and one copy of the body, once for each conversation, and only during a loss |
 
 Every router can name the heir, because the hash among the surviving cells does not depend on which was lost. A cell with a neighbour in its region used to copy only there, so a region's loss took both. It now copies outside the region too.
 
@@ -22,11 +22,20 @@ Every router can name the heir, because the hash among the surviving cells does 
 
 I first counted a cell as lost once no route led to it. But for a moment each survivor believes that the other still reaches it, and that is just when its broken streams are resumed. A test failed once in two runs. A cell without a direct route now counts.
 
-## Drains
+## Drains: built, and taken out
 
-The same question goes to a draining cell. If that has the prompt it answers, and the new home computes the prompt meanwhile as batch work. The next turn finds it there.
-Warming every conversation as the drain begins would have asked for three minutes of all spare compute at once, and would compute each later turn twice. This way the work follows the drain's own pace, and needs neither a shared block secret nor a new order between cells.
-A conversation that has no turn between its time to move and the drain's end still arrives cold.
+The same question went to a draining cell. If that had the prompt it answered, and the new home computed the prompt meanwhile as batch work. That followed the drain's own pace, and needed no shared block secret. The commit "Find a conversation's copies after a region's loss, and warm it before a drain moves it" has it.
+I had tested only that it worked. An independent test (by a model) found five faults:
+
+| Fault | What a second attempt needs |
+|---|---|
+| A tenant's removal did not stop the warming | The watch that every other request has |
+| A request that its limits refused was warmed all the same, for nothing | To warm only once the draining cell has accepted, and only what that held |
+| Prompts went to a draining cell that did not serve their model, in another region | To ask only a cell that could have been the home |
+| A sick draining cell refused turns that the idle home would have answered | Its refusal must go back to the home |
+| Warming counted as the home's backlog, and sent new conversations to the draining cell | To leave batch work out of a cell's queue |
+
+So a drain still moves conversations cold, unless they have copies.
 
 ## A home that falls silent near the deadline
 

@@ -6,7 +6,7 @@ import signal
 from clients import prompt_of, quillpath
 from cluster import eventually, up
 from fleet import credit
-from world import answered, cell_of, cells_at, sees
+from world import answered, cell_of, cells_at
 
 BLOCKS = 64 * 20 + 10
 
@@ -75,18 +75,3 @@ def test_a_lost_regions_conversations_find_their_copies_at_either_other_regions_
         # A region's own new conversations stay there.
         for seed, name in enumerate("bcbc", start=4):
             assert cell_of(answered(routers[name], prompt_of(seed, 9000))) == name
-
-
-def test_a_draining_cell_answers_a_conversation_until_its_new_home_has_computed_it(world):
-    world.start("ab", worker=["--speed", 20], regions={"a": "east", "b": "west"})
-    prompt = prompt_of("context", 16 * BLOCKS)
-    assert cell_of(answered(world["a"], prompt)) == "a"
-    world["a"].call("/cell/drain", {"seconds": 100_000})
-    sees(world["b"], a="draining")
-
-    first = answered(world["b"], [*prompt, 1])
-    assert cell_of(first) == "a" and computed(first) < 32
-    eventually(lambda: cell_of(answered(world["b"], [*prompt, 2])) == "b", "the move")
-    eventually(lambda: computed(answered(world["b"], [*prompt, 3])) < 32, "a hit")
-    # No client waited for the prompt at its new home, and none paid for it there.
-    assert all(it["prompt_tokens"]["computed"] < len(prompt) / 2 for it in world.logged()["b"])

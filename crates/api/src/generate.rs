@@ -235,20 +235,6 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    /// Computes a prompt with what other requests leave of the fleet. Its tenant did not ask for
-    /// that, and is not charged.
-    pub async fn warm(&self, shape: Shape, head: &Head, body: Received) -> Result<(), ApiError> {
-        let (grant, arrived) = (head.grant()?, body.arrived);
-        let mut room = self.api.accounts.reserve(&grant.tenant, &Connection::detached())?;
-        let (asked, prompt) = self.prepare(shape, head, grant.clone(), body, &mut room).await?;
-        let (prompt, account) = (prompt.into(), room.account.clone());
-        let mut admitted = Admitted { shape, asked, prompt, arrived, in_socket: None, account };
-        let mut request = self.request(&mut admitted, head, 0..0);
-        (request.share.priority, request.is_streamed) = (Priority::Batch, true);
-        self.backend.start(request).await?;
-        Ok(())
-    }
-
     /// Reads a request's body, and says whose it is, after whether that can be relied on.
     pub async fn take_body(
         &self,

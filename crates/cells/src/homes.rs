@@ -11,7 +11,6 @@ use crate::link::Link;
 use crate::policy::opening::Opening;
 use crate::policy::places::{Placing, is_cold};
 use crate::review::View;
-use crate::seeking::Lead;
 use crate::{Call, Cells, TICK};
 
 /// What decides where a request goes.
@@ -20,13 +19,6 @@ pub struct Bearing {
     pub key: HomeKey,
     /// `None` for a request that no cache helps, which any cell may answer.
     pub conversation: Option<Conversation>,
-}
-
-/// The other cell that is to answer a request.
-pub enum Spill {
-    Lasting(Arc<str>),
-    /// It drains, so the home is to compute the prompt before the next turn comes.
-    Once(Arc<str>),
 }
 
 impl Cells {
@@ -107,22 +99,18 @@ impl Cells {
         &self,
         request: &Forwarded,
         measure: impl Future<Output = Option<(u32, u32)>>,
-    ) -> Option<Spill> {
+    ) -> Option<Arc<str>> {
         let (conversation, model) = (request.conversation?, request.model.as_deref());
         let (own, key) = (&self.me.cell, conversation.key);
         let mut measured = None;
         let mut measure = std::pin::pin!(measure);
         let is_stranger = !conversation.is_first_turn && !self.places.lock().knows(key);
-        let leads = if is_stranger { self.leads(request.home_key, model) } else { Vec::new() };
-        if !leads.is_empty() {
+        if is_stranger && let Some(heir) = self.heir(request.home_key, model) {
             let (_, uncached) = *measured.insert(measure.as_mut().await?);
-            match Box::pin(self.seek(leads, request, uncached)).await {
-                Some(Lead { cell, is_draining: true }) => return Some(Spill::Once(cell)),
-                Some(Lead { cell, .. }) => {
-                    self.places.lock().note(key, Some((cell.clone(), clock::now())));
-                    return Some(self.tell_spill(&self.view.read(), key, cell));
-                }
-                None => {}
+            if Box::pin(self.has_copy(heir.clone(), request, uncached)).await {
+                self.places.lock().note(key, Some((heir.clone(), clock::now())));
+                self.tell_spill(&self.view.read(), key, &heir);
+                return Some(heir);
             }
         }
         let (mut places, (tokens, uncached)) = loop {
@@ -131,7 +119,7 @@ impl Cells {
                 let placing = places.find(clock::now(), &self.view.read().map, own, model, key);
                 match (placing, measured) {
                     (Placing::Here, _) => return None,
-                    (Placing::There(cell), _) => return Some(Spill::Lasting(cell)),
+                    (Placing::There(cell), _) => return Some(cell),
                     (Placing::Open, Some(counts)) => break (places, counts),
                     (Placing::Open, None) => {}
                 }
@@ -144,13 +132,12 @@ impl Cells {
         let relief = relief.filter(|_| is_cold(conversation, tokens, uncached));
         places.note(key, relief.clone().map(|cell| (cell, clock::now())));
         view.map.expect(relief.as_ref().unwrap_or(own), model, uncached);
-        relief.map(|cell| self.tell_spill(view, key, cell))
+        relief.inspect(|cell| self.tell_spill(view, key, cell))
     }
 
-    fn tell_spill(&self, view: &View, key: HomeKey, cell: Arc<str>) -> Spill {
+    fn tell_spill(&self, view: &View, key: HomeKey, cell: &Arc<str>) {
         self.spilled.inc();
         view.siblings.iter().for_each(|it| it.send(ToCell::Spilled(key, cell.clone())));
-        Spill::Lasting(cell)
     }
 
     /// Ends once this cell has no workers for the model, unless it hands such requests back.

@@ -41,7 +41,7 @@ use tokio::sync::Notify;
 use tokio_util::task::TaskTracker;
 
 pub use self::args::CellArgs;
-pub use self::homes::{Bearing, Spill};
+pub use self::homes::Bearing;
 use self::limits::Accounts;
 pub use self::link::{Call, Heartbeat, WINDOW_BYTES};
 use self::policy::heat::Heat;

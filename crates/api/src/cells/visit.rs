@@ -15,7 +15,7 @@ use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Method, Response};
-use quillpath_cells::{Cells, Spill, TICK};
+use quillpath_cells::{Cells, TICK};
 use quillpath_core::wire::{Forwarded, KeptId, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection, Outlet};
@@ -139,14 +139,8 @@ impl<B: Backend> Service<B> {
             if request.is_question {
                 return Err(measure.await.map_or(ReplyPart::Failed, |it| ReplyPart::Lacks(it.1)));
             }
-            match cells.spill(&request, measure).await {
-                Some(Spill::Lasting(cell)) => return Err(ReplyPart::Elsewhere(cell)),
-                Some(Spill::Once(cell)) => {
-                    let (service, received) = (self.clone(), received());
-                    tokio::spawn(async move { _ = service.warm(shape, &head, received).await });
-                    return Err(ReplyPart::Elsewhere(cell));
-                }
-                None => {}
+            if let Some(cell) = cells.spill(&request, measure).await {
+                return Err(ReplyPart::Elsewhere(cell));
             }
         }
         let mut body = Upload::of(Received { bytes: request.body, arrived, patience });
