@@ -984,3 +984,4 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`up` lists a turned-away engine as serving (open)](up_says_turned_away_engine_serves.md)
 - [No command waits for a router that only a wiped node had heard of (open)](unheard_router_is_not_awaited.md)
 - [A busy engine computed prompts that a store held](busy_engine_stops_loading.md)
+- [A live worker stayed silent at every router](workers_share_an_incarnation.md)

@@ -9,8 +9,8 @@ use quillpath_core::quota::{Amounts, Arbiter, Limits, Measure, Replica, Used, Ve
 use quillpath_core::wire::{CellUsage, Incarnation, ToCell, ToRouter};
 use quillpath_core::{Tenant, Time};
 use quillpath_directory::quota::Decision;
-use quillpath_node::clock;
 use quillpath_node::link::Frame;
+use quillpath_node::{clock, mint};
 use tokio::time::{sleep, timeout};
 
 use crate::policy::shares::Shares;
@@ -34,7 +34,7 @@ pub struct Accounts {
 impl Accounts {
     pub fn new() -> Self {
         let (shares, urgent) = Default::default();
-        Self { router: Incarnation(fastrand::u64(..)), shares, urgent }
+        Self { router: mint::incarnation(), shares, urgent }
     }
 }
 

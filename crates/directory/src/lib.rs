@@ -69,9 +69,9 @@ use self::trunks::Trunks;
 use crate::quota::Quotas;
 use quillpath_node::admin::on_scrape;
 use quillpath_node::args::Profile;
-use quillpath_node::clock;
 use quillpath_node::ledger::SharedLedger;
 use quillpath_node::link::{Closed, InLine, Network, Sender};
+use quillpath_node::{clock, mint};
 
 const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
@@ -245,7 +245,7 @@ impl Directory {
         let mut members = Members::default();
         members.vetting.expect(args.expect_model.clone());
         Arc::new(Self {
-            incarnation: Incarnation(fastrand::u64(..)),
+            incarnation: mint::incarnation(),
             join: args.join.clone(),
             index: Arc::new(Index::with_pause(
                 args.index_memory_mib.saturating_mul(1 << 20),

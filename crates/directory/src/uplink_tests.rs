@@ -564,6 +564,22 @@ fn routers_that_divide_the_index_all_credit_every_prompt_and_none_for_too_long()
     within(PROMISE, || !routers.iter().any(|it| (0..16).any(|prompt| it.credits(prompt))));
 }
 
+/// `fastrand` takes its seed from the time since boot, which two machines can have in common.
+#[test]
+fn workers_that_start_at_the_same_uptime_both_stay_credited_through_a_relay() {
+    let routers = [(); 4].map(|()| Router::partitioned("127.0.0.1:0"));
+    let _workers = ["a", "b"].map(|name| {
+        fastrand::seed(7);
+        Node::ready(name, &routers.each_ref())
+    });
+    let relayed = |router: &Router| router.directory.trunks.paths.lock().relayed();
+    soon(|| routers.iter().all(|it| relayed(it) > 0));
+    // The leases that direct probes gave must run out first.
+    sleep(Duration::from_secs(4));
+    let credited = |it: &Router| it.directory.nodes().iter().filter(|it| it.credited).count();
+    within(PROMISE, || routers.iter().all(|it| credited(it) == 2 && relayed(it) > 0));
+}
+
 /// Otherwise any cell could forget it. The router's chores stand still, and its streams are read.
 #[test]
 fn an_engine_gets_its_cell_though_its_bridge_is_lost_before_the_next_chore() {

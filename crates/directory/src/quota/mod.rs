@@ -21,8 +21,8 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use self::unsent::{Progress, Unsent};
-use quillpath_node::clock;
 use quillpath_node::link::Sender;
+use quillpath_node::{clock, mint};
 
 /// An arbiter that is silent for this long is passed over, until it is heard again. Routers then
 /// judge apart, so this allows for a sudden round trip of 0.8 s between two greetings.
@@ -128,7 +128,7 @@ impl Quotas {
     pub fn new() -> Arc<Self> {
         let (arbiter, callers, peers, ungreeted, waiting, receipts) = Default::default();
         let mut state = State {
-            me: Incarnation(fastrand::u64(..)),
+            me: mint::incarnation(),
             last_id: 0,
             arbiter,
             unsent: Unsent::default(),

@@ -30,6 +30,7 @@ use self::tie::Tie;
 use self::ties::Ties;
 use crate::ledger::SharedLedger;
 use crate::link::{Network, Sender};
+use crate::mint;
 
 /// A node that holds blocks. Its methods may call any of [`Uplink`]'s.
 pub trait Holder: Send + Sync + 'static {
@@ -171,7 +172,7 @@ impl Uplink {
             seeds: routers,
             member,
             role,
-            incarnation: Incarnation(fastrand::u64(..)),
+            incarnation: mint::incarnation(),
             block_secret: OnceLock::new(),
             folder: OnceLock::new(),
             ledger,
