@@ -42,3 +42,16 @@ def test_only_an_engine_that_drafts_from_no_other_answer_is_shared(nodes, has_ta
     statuses = [ask(router, "a secret", it, max_tokens=4).status for it in ("acme", "globex")]
     expected = ([200, 403], ["backed"]) if has_table else ([200, 200], ["honoured"])
     assert (statuses, verdict(bridge)) == expected
+
+
+def test_trust_in_a_connector_does_not_cover_drafts(nodes):
+    engine = speculating(nodes, has_table=True)
+    router, _ = serve(nodes, engine, "--trust-engine-cache", owned_by="acme")
+    assert ask(router, "a secret", "globex", max_tokens=4).status == 403
+
+
+def test_an_engine_that_fails_at_the_trial_serves_its_owner(nodes):
+    engine = speculating(nodes, has_table=False)
+    engine.on_probe = lambda handler, body: "allowed_token_ids" in body and handler.reply({}, 500)
+    router, _ = serve(nodes, engine, owned_by="acme")
+    assert [ask(router, "a", it, max_tokens=4).status for it in ("acme", "globex")] == [200, 403]

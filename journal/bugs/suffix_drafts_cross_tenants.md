@@ -22,6 +22,8 @@
 
 We had not expected `suffix` to change a greedy text. A repeat that differs early is hardly drafted, so a trial without that comparison would have passed it in two of six. Through `up`, the first engine served everyone and the second only an owner.
 
-**Limits.** No EAGLE or MTP drafter has been tried. A drafter that shares only prompts, or only after a match of over ten tokens, would pass.
+An independent test (by a model) found that `--trust-engine-cache` skipped the trial, though users give that flag for a connector. It no longer does.
+
+**Limits.** An engine that fails all eight attempts of a later trial serves only its owner until the next. No EAGLE or MTP drafter has been tried. A drafter that shares only prompts, or only after a match of over ten tokens, would pass.
 
 **Test.** tests/test_drafts.py.

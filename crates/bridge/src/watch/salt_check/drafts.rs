@@ -8,7 +8,7 @@ use hyper::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::engine::Counters;
+use crate::engine::{Counters, Unsuccessful};
 use crate::state::{TRIAL_PATIENCE, new_salt, random_tokens};
 use crate::timing::TICK;
 use crate::watch::Watch;
@@ -24,7 +24,10 @@ impl Watch {
         if self.state.lock().facts.isolation.run.drafts_apart {
             return Ok(false);
         }
-        let accepted = async || anyhow::Ok(Counters::read(&self.engine).await?.accepted_drafts);
+        let accepted = async || {
+            let counters = timeout(TRIAL_PATIENCE, Counters::read(&self.engine)).await;
+            anyhow::Ok(counters.context("no answer")??.accepted_drafts)
+        };
         if accepted().await?.is_none() {
             return Ok(false);
         }
@@ -56,7 +59,11 @@ impl Watch {
             "ignore_eos": true, "stream": true, "return_token_ids": true});
         let _counted = self.count_own(1);
         let reply = self.engine.ask(Method::POST, "/v1/completions", body.to_string().into());
-        let reply = timeout(TRIAL_PATIENCE, reply).await.context("no answer")??;
+        let reply = match timeout(TRIAL_PATIENCE, reply).await.context("no answer")? {
+            // An engine may fail at this request every time, and must still serve its owner.
+            Err(error) if Unsuccessful::status(&error) == Some(500) => return Ok(Vec::new()),
+            reply => reply?,
+        };
         let events = reply.split(|&it| it == b'\n').filter_map(|line| {
             let mut event: Value = serde_json::from_slice(line.strip_prefix(b"data:")?).ok()?;
             serde_json::from_value(event.pointer_mut("/choices/0/token_ids")?.take()).ok()

@@ -106,11 +106,13 @@ impl Watch {
             return Ok(SaltCheck::Ignored);
         }
         let mut doubt = self.unvouched_backing(kind).await?;
-        if doubt.is_none() && !self.args.trust_engine_cache && !kind.is_sglang() {
+        if doubt.is_none() && self.engine.task == Task::Generate && !kind.is_sglang() {
             doubt = self.may_share_drafts().await?.then_some(Doubt::Drafts);
         }
         if let Some(doubt) = doubt {
-            if check != SaltCheck::Backed {
+            if check != SaltCheck::Backed && doubt == Doubt::Drafts {
+                tracing::warn!("the engine serves only an owner, since {doubt}");
+            } else if check != SaltCheck::Backed {
                 tracing::warn!(
                     "a cache that ignores cache_salt may lie behind the engine, since {doubt}. It \
                      serves only an owner; give --trust-engine-cache if there is no such cache"
@@ -137,7 +139,7 @@ impl Watch {
         if had_connector && self.facts().declared.role.is_some() && self.facts().role().is_none() {
             tracing::warn!("the engine is not set up to split requests, so its role is ignored");
         }
-        let doubt = doubt.filter(|_| !is_trusted);
+        let doubt = doubt.filter(|it| !is_trusted || *it == Doubt::Drafts);
         let relies_on_salt = doubt.is_some() && self.args.weights_version.is_some();
         self.change(|state| state.facts.isolation.run.relies_on_salt = relies_on_salt);
         Ok(doubt)
