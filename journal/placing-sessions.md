@@ -79,3 +79,7 @@ One run each of a flash crowd was short of CPU, and says little: 4.2 s before an
 - Each router learns forks and growth by itself, so with many routers an opening spreads later.
 - Engines on CPUs are placed less evenly. We suspect their measured rates: a difference beyond twofold can cost more than the 2 s of a full cache.
 - A burst of sessions whose own parts are tiny can still lose those at the second turn, if their engine is busy just then.
+
+## An editor's infills
+
+CI found that the fourth infill on one context of 10,000 tokens went to an empty engine, in 18 runs of 18. Each forks from that context, as new sessions do from a system prompt. Only requests that generate now count as forks. Chats that ask several short questions about one document still look like new sessions, so that document can be computed on several engines.

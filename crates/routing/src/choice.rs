@@ -380,7 +380,8 @@ impl Choice<'_> {
         let Self { pool, query, survey, search, rng, part, .. } = self;
         let sharing = {
             let sessions = &mut pool.sessions.lock();
-            *part = sessions.part(query, survey);
+            *part =
+                sessions.part(query, survey, search.needs.map(|it| it.task).unwrap_or_default());
             part.inspect(|&part| sessions.reprice(query.now, part, engines, rng));
             part.map(|part| sessions.sharing(part, engines))
         };

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use super::score::COMPUTE_WEIGHT;
 use super::survey::Survey;
 use super::{Candidate, Query};
+use quillpath_core::task::Task;
 use quillpath_core::wire::Slot;
 use quillpath_core::{BLOCK_TOKENS, ShortHash, Time};
 
@@ -72,11 +73,14 @@ pub(super) struct Part {
 impl Sessions {
     /// Each turn leaves the cache at a block of its own, and new sessions all leave it where their
     /// opening ends. A request that only repeats a prompt is neither.
-    pub fn part(&mut self, query: &Query<'_>, survey: &Survey) -> Option<Part> {
+    ///
+    /// Other tasks than generating have no turns. An editor's infills all fork from its one context.
+    pub fn part(&mut self, query: &Query<'_>, survey: &Survey, task: Task) -> Option<Part> {
         let (cached, rest) = query.keys.split_at(survey.peer_to as usize);
         let (opening, next) = ((cached.len() * BLOCK_TOKENS) as u32, rest.first()?.short_hash());
         let own = (query.tokens as u32 - opening) as f32;
-        let others = cached.last().map_or(0, |last| self.others(last.short_hash(), next));
+        let fork = cached.last().filter(|_| task == Task::Generate);
+        let others = fork.map_or(0, |last| self.others(last.short_hash(), next));
         let begins = others > opening / TOKENS_A_FORK || (opening as f32) < SLIGHT_SHARE * own;
         Some(Part { begins, opening, own, others })
     }
