@@ -10,6 +10,10 @@ pub fn mint<Id: From<[u8; 16]>>() -> Id {
     random.into()
 }
 
+pub fn number() -> u64 {
+    getrandom::u64().expect("Linux gives random bytes")
+}
+
 pub fn incarnation() -> Incarnation {
-    Incarnation(getrandom::u64().expect("Linux gives random bytes"))
+    Incarnation(number())
 }

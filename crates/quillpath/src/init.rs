@@ -65,7 +65,7 @@ async fn found_at(routers: &[String], network: &Network) {
     if ledger.get().nonce().is_some() {
         return remark!("The cluster has a ledger already.");
     }
-    ledger.change(|it| it.found(fastrand::u64(..), unix_time()));
+    ledger.change(|it| it.found(quillpath_node::mint::number(), unix_time()));
     trade_with_all(&ledger, network, routers).await;
 }
 

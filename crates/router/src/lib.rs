@@ -61,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
     let data = &args.data.clone().map_or_else(|| default_folder(&args.node.name), Ok)?;
     let stamp = stamp::open(data, cluster, DiskRole::Router)?;
     ledger.read_from(data)?;
-    ledger.change(|ledger| ledger.write_as(fastrand::u64(..)));
+    ledger.change(|ledger| ledger.write_as(quillpath_node::mint::number()));
     let tenants = Tenants::open_for_router(args.api.tenants.as_deref())?.in_cluster(ledger.clone());
     let cells = Cells::new(&args.cells, &network, &directory, data)?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone(), Some(data))?;

@@ -105,7 +105,7 @@ impl Mark {
         if self.proofs.read().is_marked(root)? {
             return Ok(());
         }
-        let (mut proofs, mark) = (self.proofs.write(), fastrand::u64(..));
+        let (mut proofs, mark) = (self.proofs.write(), quillpath_node::mint::number());
         let name = name_of(mark);
         if !proofs.is_marked(root)? {
             mkdirat(root, &name, Mode::from(0o777))?;

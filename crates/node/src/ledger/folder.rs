@@ -39,7 +39,7 @@ pub fn found_in(folder: &Path, cluster: ClusterId) -> Result<()> {
     }
     stamp::open(folder, cluster, DiskRole::Router)?;
     let mut first = read(folder, Some(cluster))?;
-    first.found(fastrand::u64(..), unix_time());
+    first.found(crate::mint::number(), unix_time());
     StateFile::new(folder, FILE).save(&first)
 }
 
