@@ -113,3 +113,85 @@ Four fleets of one router and 150 workers then tried what might cure the queuein
 
 Fewer threads queue less and carry less, so the queueing was no fault to cure. Keeping a router's cores awake costs it capacity, so `--keep-awake` now leaves routers' machines alone.
 No machine got past 6.4 busy cores. A survey cannot find the machines that will lose time: in try 2 its figures had a correlation of 0.04 with the step's, and even the warm-up's only 0.53.
+
+## 498d9a51: no collapse up to 50,000 a second, and no rate sustained
+
+This is one run of a release build with thin link-time optimisation and no profile. It had 32 routers, 40 machines of 60 workers and 8 of stores, and the fast tiers were full.
+Generators spoke **HTTP/2 with affinity by conversation,** and did not follow weights. So more than the code differs from the run above. Only workers' and stores' cores were kept awake.
+The machines were new ones, on busier hosts. Of 84 we left out four, which lost 30 to 43% of their time, and kept nine that lost 11 to 27%. All 30 million answers were checked, and none was wrong.
+
+| Requests a second | Refused (limit 0.1%) | Routers that refused | Failed | Extra wait p90 (0.5 s), p99 (3 s) | Token's age p99 (0.25 s) | Routers', workers' cores | Cores withheld | Largest router, GB |
+|---|--:|--:|--:|---|--:|---|--:|--:|
+| 30,000 for 60 s | **0.20%** | 2 | 0 | 0.19, 1.8 | **0.40** | 59, 47 | 78 | 3.5 |
+| 40,000 for 180 s | **0.73%** | 5 | 0 | 0.33, **3.2** | **0.35** | 69, 64 | 74 | 5.0 |
+| Again | **2.1%** | 9 | 0 | 0.37, **refused** | **0.36** | 69, 65 | 74 | 5.9 |
+| Again | **1.3%** | 8 | 0 | 0.38, **refused** | **0.35** | 71, 65 | 75 | 5.7 |
+| 40,000 for 60 s, with faults | **0.74%** | 7 | **2** | **0.59**, **3.4** | **0.49** | 72, 74 | 78 | 6.0 |
+| 50,000 for 60 s | **1.8%** | 11 | 0 | **0.59**, **refused** | **0.37** | 79, 83 | 71 | 6.2 |
+
+Computed tokens stayed within 1.04 times the never seen, and no step took over 532 snapshots. We ended the run there for lack of time, so 60,000 and 70,000 were not tried. It took 297 core-hours.
+
+**The faults** came together, 20 s in: 8% of the workers froze, and a router and a store were killed. The limits held again after **29 s,** against a target of 5. But that says little, since routers on starved hosts were refusing as much in the four seconds before.
+The wait at p90 was back under 0.5 s after 7 s. Two streams that broke with their router were refused when they resumed at another.
+
+### Phases
+
+| Phase | Half had finished | 90% | All | The limit, counted as above | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start | 6.4 s | 20.2 s | 20.7 s | About 1 s | Routers waited for the last nodes. We did not find which |
+| Warm-up | 189 s | 196 s | 287 s | 152 s | One machine lost 4.1 cores to its host, and was slow to make its requests |
+| 30,000 for 60 s | 65.8 s | 66.1 s | 67.1 s | 66 s | No tail |
+| 40,000 for 180 s, three times | 186 to 187 s | 188 s | 188 to 190 s | 186 s | No tail in time. Refusals have one: see below |
+| With faults | 67.0 s | 67.9 s | 69.3 s | 66 s | |
+| 50,000 for 60 s | 67.3 s | 68.1 s | 68.7 s | 66 s | |
+
+### One request at 40,000 a second, in milliseconds
+
+These and the next table are of the first step at that rate.
+
+| Stage | Median | p99 | Slowest 1% | The limit for the median |
+|---|--:|--:|--:|--:|
+| Reading and tokenising, with the lines for them | 0.35 | **1,447** | 1,398 | 0.2 |
+| In line at the router | 0.02 | 328 | 495 | 0 |
+| Choosing a worker | 15 | 164 | 92 | 3 |
+| At the worker, until the first token | 63 | 970 | 1,076 | 17 |
+| The answer | 3,984 | 4,258 | 3,810 | 3,980 |
+| **First token, at the client** | **92** | 3,370 | | **21** |
+| A token's age | 56 | 354 | | 50, with batches of 100 ms |
+
+### Machines at 40,000 a second, in cores of the mean machine
+
+| Machines of | Computing | Kernel and network | On disk | Stolen | Idle | Nodes on a core | Queued | Pressure |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| routers | 1.9 | 2.4 | 0 | 1.1 | 2.6 | 2.2 | 3.6 | 41% |
+| the three routers that refused most | 1.3 to 1.7 | 1.7 to 1.9 | 0 | **3.1 to 4.0** | 1.0 to 1.5 | 2.0 to 2.2 | 6.3 to 7.5 | 52 to 58% |
+| workers | 1.1 | 1.7 | 0 | 0.9 | 4.3 | 1.6 | 3.5 | 45% |
+| stores | 0.5 | 1.5 | 0 | 0.7 | 1.3 | 0.7 | 2.8 | 61% |
+
+| For a chat | a2ddcd25 at 20,000 | 498d9a51 at 40,000 | The limit |
+|---|--:|--:|--:|
+| Routers' CPU | 2.8 ms | **1.7 ms** | 0.55 |
+| Workers' | 1.7 ms | 1.6 ms | 0.7 |
+| Generators' | 0.8 ms | 0.6 ms | 0.55 |
+| All else, mostly the tunnels | 4.6 ms | 2.6 ms | |
+| Packets between machines | 99 | **53** | 15 |
+
+Some of that fall is only fixed cost spread over more chats. Each further chat between 30,000 and 50,000 cost routers 1.0 ms, and 36 packets. So 32 routers have about 30 cores that do not grow with the load.
+
+### What stands in the way
+
+**It is now the tail: routers on machines that lose their cores.** This counts each of the 32 routers in each of the three long steps.
+
+| Its host withheld, on average | Routers | Of which refused any | Refusals |
+|---|--:|--:|--:|
+| Under 1 core | 61 | 3 | 5,138 |
+| 1 to 2 | 25 | 10 | 34,018 |
+| Over 2 | 10 | 9 | 260,423 |
+
+They were different machines from step to step, so no survey can leave them out. Nine refusals in ten were for the router's own CPU, while the mean router's machine had 2.6 idle cores.
+That is the case that [weights](passing-load.md) are for, and this run did not use them: a generator shares its router's machine, and we feared that passing chats on through the tunnels would starve it further. That was a guess.
+The next run should follow weights, best with generators on machines of their own. We did not record tokens' ages for each router, so cannot say that they too come from those machines.
+
+**One worker went silent for good.** In the first step it stopped being credited by the routers, and stayed so for 265 s, until we restarted it. It was alive and idle, with its links open, and had logged four times that one router "went silent".
+The run waits for every node between steps, so that cost four minutes. The restarted worker began the later steps with an empty fast tier.
+The likely cause is that two workers drew the same incarnation, which 4893ff5e mends. In the minutes before, its machine logged a silent router up to 130 times a minute, and no other machine did so. That would fit a twin there. We kept no logs of single workers, so it is not proved.
