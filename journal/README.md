@@ -186,6 +186,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [crates](crates.md) | How is the code divided? By role, with the decisions in crates that do no I/O |
 | [tests-after-0.2.0](tests-after-0.2.0.md) | What did independent tests of 0.2.0 and its fixes find? Every group of fixes had regressions |
 | [tests-after-c50942ea](tests-after-c50942ea.md) | What did the redesigns break? Mostly what they newly allowed, where a few real cases had stood for all |
+| [tests-after-a2ddcd25](tests-after-a2ddcd25.md) | What did the work on links, speed and overload break? No answer, but several refusals and hits |
 | [weakened-checks](weakened-checks.md) | What became of the tests that had been eased? Each is strict again, and one hid a bug |
 | [documents](documents.md) | Where did the documents of 0.2.0 disagree, or promise less than before? How each place was settled, and the bugs that stood as limits |
 | [set-aside](set-aside.md) | Which work after 0.2.0 was taken out again, and where is it? |

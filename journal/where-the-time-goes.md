@@ -194,4 +194,4 @@ The next run should follow weights, best with generators on machines of their ow
 
 **One worker went silent for good.** In the first step it stopped being credited by the routers, and stayed so for 265 s, until we restarted it. It was alive and idle, with its links open, and had logged four times that one router "went silent".
 The run waits for every node between steps, so that cost four minutes. The restarted worker began the later steps with an empty fast tier.
-The likely cause is that two workers drew the same incarnation, which 4893ff5e mends. In the minutes before, its machine logged a silent router up to 130 times a minute, and no other machine did so. That would fit a twin there. We kept no logs of single workers, so it is not proved.
+It is unexplained. [Two workers with one incarnation](bugs/workers_share_an_incarnation.md) show like signs, and 4893ff5e mends that, but the run's log counts speak against it. We kept no logs of single workers.
