@@ -75,6 +75,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [router-overload](router-overload.md) | What should a router without CPU do? Queue requests before reading them |
 | [router-shedding](router-shedding.md) | Why did a busy router answer nobody? Its backlog lay where it could not see it |
 | [passing-load](passing-load.md) | How does a slow router get less? It tells its balancer a weight |
+| [taps](taps.md) | Must a stream's task run for each batch? No, the link's reader writes its middle |
 | [body-passes](body-passes.md) | How near is a body to one read and one hash? Each pass, and what became of it |
 | [builds](builds.md) | How is a release built? With thin link-time optimisation, and optionally a profile |
 | [router-resources](router-resources.md) | What else runs out? Connections and memory, which are now shared out by tenant |
