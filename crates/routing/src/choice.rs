@@ -10,6 +10,7 @@ use super::score::{JOINING_S, decoding_s, level_engines, reading_s};
 use super::sides::Scope;
 use super::survey::Survey;
 use super::{Candidate, Common, Pool, Query, Route};
+use crate::admission::tuning::LINK_QUEUE_S;
 use crate::admission::{Cost, Network, Ticket};
 use quillpath_core::DEADLINE;
 use quillpath_core::names::Needs;
@@ -98,13 +99,25 @@ impl Search<'_> {
     /// What being held has gained it. In a full fleet that is only its turn in line, so that the workers'
     /// queues stay short.
     fn gain(&self) -> Duration {
-        if self.left < LAST_CALL && !(self.is_paced() && self.is_shedding) {
+        if self.is_last_call() {
             self.left
         } else if self.is_paced() {
             Duration::from_secs_f32(self.offered_s.min(SMALL_PROMPT_S))
         } else {
             GAIN.mul_f32(self.waited.div_duration_f32((self.waited + self.left).max(DEADLINE)))
         }
+    }
+
+    fn is_last_call(&self) -> bool {
+        self.left < LAST_CALL && !(self.is_paced() && self.is_shedding)
+    }
+
+    /// The seconds until a worker grants its link. A predicted wait leaves out the copies that a job
+    /// would pass, so by that alone jobs would keep entering, and starve those where none is shed.
+    fn link_excess_s(&self, estimate: &Estimate) -> f32 {
+        let asks = estimate.copy.is_long && self.is_new() && !self.is_last_call();
+        let queued_s: f32 = estimate.link.peers.iter().sum();
+        if asks { queued_s - knob!("QP_GRANT").unwrap_or(LINK_QUEUE_S) } else { f32::NEG_INFINITY }
     }
 
     /// Work that has a worker, or has lost one, has been let in before.
@@ -135,6 +148,7 @@ impl Search<'_> {
         let is_full = self.is_paced()
             && !estimate.compute.is_long
             && estimate.lane.peers[0] > most_s + self.gain().as_secs_f32() / 2.0;
+        let is_full = is_full || self.link_excess_s(estimate) > 0.0;
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
 }
@@ -211,6 +225,9 @@ impl Pool {
             choice.search.offered_s = ticket.offered_s();
         }
         let best = choice.best(ticket, &network, &is_wanted)?;
+        if network.lacks_seat && choice.search.is_new() {
+            return Err(Obstacle::Workers { excess_s: 0.0 });
+        }
         choice.check_pace(&best)?;
         if keeps_order && ticket.gives_way(query.now) {
             return Err(Obstacle::Workers { excess_s: f32::EPSILON });
@@ -337,18 +354,18 @@ impl Choice<'_> {
             alike.min_by(|a, b| is_late(a).cmp(&is_late(b)).then(a.order(b)))
         };
         let best = [best(false), best(true)].into_iter().flatten();
-        let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);
+        let excess = |it: &Candidate| {
+            let estimate = &it.estimate;
+            (estimate.wait() - search.max_wait_s(estimate)).max(search.link_excess_s(estimate))
+        };
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
     }
 
     /// In a full fleet, a cold prompt waits until the compute that short jobs leave would soon finish
-    /// the fleet's backlog. Some workers then stay free for the short ones. In a starved one, all new work waits.
+    /// the fleet's backlog. Some workers then stay free for the short ones.
     fn check_pace(&mut self, best: &Candidate) -> Result<(), Obstacle> {
         let (search, estimate) = (self.search, &best.estimate);
-        if search.is_new() && self.pool.is_saturated() {
-            return Err(Obstacle::Workers { excess_s: 0.0 });
-        }
         if !search.is_paced()
             || search.standing.is_turn
             || !estimate.compute.is_long

@@ -6,7 +6,7 @@ use super::Pool;
 use crate::admission::{Beyond, median};
 use quillpath_core::Time;
 use quillpath_core::scheduler::Claim;
-use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Load, Slot};
 use quillpath_index::stream::Leases;
 
 /// So many workers are pinged at once, since some may have frozen.
@@ -38,8 +38,10 @@ impl Pool {
 
     fn backlog(&self, slots: &[Slot]) -> Beyond {
         let queued = |&slot| {
-            self.endpoints
-                .read(slot, |it| Some((it.load.compute.seconds(), it.load.compute.has_belated())))
+            self.endpoints.read(slot, |it| {
+                let Load { compute, inbound, .. } = &it.load;
+                Some((compute.seconds() + inbound.seconds(), compute.has_belated()))
+            })
         };
         let (each, belated): (Vec<_>, Vec<_>) =
             slots.iter().take(WATCHED).filter_map(queued).unzip();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Pool;
 use super::starvation::FEWEST_WORKERS;
 use crate::admission::median;
-use quillpath_core::wire::Slot;
+use quillpath_core::wire::{Load, Slot};
 use quillpath_core::{DEADLINE, Time};
 use quillpath_index::stream::Leases;
 
@@ -29,8 +29,6 @@ pub(super) struct Retries {
     at: Time,
     /// The part of its pace that the median busy worker loses. An idle one cannot tell.
     loss: f32,
-    /// Most of all the workers that answer probes are busy and starved.
-    is_saturated: bool,
     /// The part of the time that the median worker's answers lose.
     pub usual_slip: f32,
 }
@@ -45,23 +43,22 @@ impl Pool {
         };
         let shares = Vec::from_iter(live.iter().filter_map(share_if_busy));
         let counts = shares.len() * workers >= FEWEST_WORKERS * sample.len().max(1);
-        let starved = shares.iter().filter(|&&it| it < STARVED).count();
         let loss = if counts { 1.0 - median(shares) } else { 0.0 };
-        // Of two workers, the better one counts.
-        let usual_slip = -median(live.iter().map(|&&it| -self.shortage(it).slip).collect());
+        let median_slip = |least_seats| {
+            let slip = |load: &Load| (load.seats.used >= least_seats).then(|| load.slip());
+            let slips = live.iter().filter_map(|&&it| self.endpoints.read(it, |it| slip(&it.load)));
+            // Of two workers, the better one counts.
+            -median(slips.map(|it| -it).collect())
+        };
+        self.door.observe_slip(now, median_slip(1));
+        let usual_slip = median_slip(0);
         let retries = &mut self.common.lock().retries;
-        retries.usual_slip = usual_slip;
-        (retries.loss, retries.is_saturated) = (loss, counts && 2 * starved > live.len());
+        (retries.loss, retries.usual_slip) = (loss, usual_slip);
     }
 
     /// Whether most busy workers are starved. A job's silence is then no sign that its own has failed.
     pub(super) fn is_starved(&self) -> bool {
         1.0 - self.common.lock().retries.loss < STARVED
-    }
-
-    /// Whether new work could only take CPU from answers that are already far behind.
-    pub(super) fn is_saturated(&self) -> bool {
-        self.common.lock().retries.is_saturated
     }
 
     /// Whether a request with so much time `left` may begin a second try.

@@ -267,6 +267,7 @@ impl Cluster {
         mut meddle: impl FnMut(&mut Self, Duration),
     ) -> Vec<Outcome> {
         let (start, first) = (self.world.now(), self.sent);
+        let mut refusals = Vec::new();
         let (mut requests, mut outcomes) = (requests.peekable(), Vec::new());
         while requests.peek().is_some() || self.open > 0 {
             let elapsed = self.world.now() - start;
@@ -277,10 +278,17 @@ impl Cluster {
             }
             self.run_for(STRIDE);
             for exchange in self.take_ended() {
+                if matches!(exchange.outcome, Some(Outcome::Refused)) {
+                    refusals.push((exchange.time.end - exchange.time.start).as_secs_f64());
+                }
                 outcomes[exchange.number - first] = exchange.outcome.unwrap_or(Outcome::Failed);
             }
         }
         self.run_for(Duration::from_secs(2));
+        print!(
+            "[refusal p90 {:.1}] ",
+            quillpath_load::measure::Quantiles::of(refusals.into_iter()).p90
+        );
         outcomes
     }
 

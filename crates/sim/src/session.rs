@@ -136,6 +136,14 @@ impl<'a> Session<'a> {
         };
         let records: Vec<_> = entries.into_iter().zip(outcomes).filter_map(record).collect();
         let summary = Summary::of(&records, duration, &self.fleet);
+        let waits = Vec::from_iter(
+            records.iter().map(|it| it.extra_wait(&self.fleet)).filter(|it| it.is_finite()),
+        );
+        print!(
+            "[good {:.1} wait p90 {:.1}] ",
+            waits.iter().filter(|it| **it <= 3.0).count() as f64 / duration.as_secs_f64(),
+            quillpath_load::measure::Quantiles::of(waits.into_iter()).p90
+        );
         let attempt_errors = self.cells.iter_mut().map(Cluster::take_attempt_errors).sum::<u64>();
         let recovery = kill.map(|(at, _)| recovery_s(&records, at, &self.fleet));
         if self.args.json {

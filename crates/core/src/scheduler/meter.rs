@@ -36,6 +36,12 @@ impl Meter {
         self.add(now, if goes_first { work.seconds } else { 0.0 });
     }
 
+    /// The share in only the `time` between two readings.
+    pub fn share_since(time: Duration, before: f32, after: f32) -> f32 {
+        let kept = (-time.as_secs_f32() / MEMORY_S).exp();
+        ((after - kept * before) / (1.0 - kept)).max(0.0)
+    }
+
     pub fn share(&self, now: Time) -> f32 {
         self.share * (-(now - self.at).as_secs_f32() / MEMORY_S).exp()
     }

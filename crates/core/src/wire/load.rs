@@ -124,6 +124,11 @@ impl Load {
         self.shortage.map_or(1.0, |it| it.share)
     }
 
+    /// The part of the time that its answers lose.
+    pub fn slip(&self) -> f32 {
+        self.shortage.map_or(0.0, |it| it.slip)
+    }
+
     /// Whether the worker is likely to begin a short job soon, whatever routers send it meanwhile.
     /// An engine's figures say too little about that.
     pub fn has_slack(&self) -> bool {

@@ -10,8 +10,10 @@ mod holdings;
 mod line;
 mod link;
 mod overload;
+mod seats;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tuning;
 mod usage;
 mod window;
 
@@ -29,6 +31,7 @@ pub(crate) use self::line::median;
 pub use self::line::{Ask, Line};
 pub use self::link::{LinkDelay, Pong};
 pub use self::overload::Beyond;
+use self::seats::Seats;
 use self::window::Window;
 pub use self::window::{MOST_DISTANCE, Network};
 use quillpath_core::scheduler::{Priority, SHORT_TOKENS, Standing};
@@ -100,6 +103,7 @@ struct State {
     line: Line,
     holdings: Holdings,
     window: Window,
+    seats: Seats,
     calls: Calls,
     /// The entries of answers that had no worker within reach, and their deadlines.
     stranded: BTreeMap<usize, Time>,
@@ -152,6 +156,11 @@ impl Door {
     /// Notes what is queued at all the workers.
     pub fn observe_backlog(&self, backlog: Beyond) {
         self.0.lock().line.beyond = backlog;
+    }
+
+    /// Notes the part of the time that the median busy worker's answers lose.
+    pub fn observe_slip(&self, now: Time, slip: f32) {
+        self.0.lock().seats.observe(now, slip);
     }
 
     /// Sheds a request before its prompt is read, if enough are in line to keep the window full.
@@ -249,10 +258,9 @@ impl Ticket {
                 Priority::Batch => awaited.fold(state.awaited_elsewhere, u64::saturating_add),
                 _ => 0,
             };
-            (
-                standing,
-                Network { must_yield, is_shedding, awaited_blocks, ..state.window.network(now) },
-            )
+            let lacks_seat = charged.is_none() && !state.seats.has_one_for(&standing);
+            let network = state.window.network(now);
+            (standing, Network { must_yield, is_shedding, lacks_seat, awaited_blocks, ..network })
         })
     }
 
@@ -306,6 +314,7 @@ impl Ticket {
             let entry = &mut state.entries[self.key];
             if entry.charged.is_none() {
                 entry.charged = Some(now);
+                state.seats.taken += 1;
                 state.line.serve(now, &entry.ask);
                 state.line.note_unheld(now, &entry.ask);
             }
@@ -315,8 +324,9 @@ impl Ticket {
 
     /// Takes back the charge for a request that was let in and then got nothing.
     pub fn refund(&self, now: Time) {
-        self.door.at(now, |State { entries, line, .. }| {
+        self.door.at(now, |State { entries, line, seats, .. }| {
             let Entry { ask, ref mut charged, .. } = entries[self.key];
+            seats.taken -= usize::from(charged.is_some());
             charged.take().inspect(|&then| line.refund(now, then, &ask));
         });
     }
@@ -395,8 +405,9 @@ impl Drop for Ticket {
         let state = &mut *self.door.0.lock();
         state.stranded.remove(&self.key);
         state.release(self.key);
-        let Entry { ask: Ask { tenant, weight, .. }, arrived, began, .. } =
+        let Entry { ask: Ask { tenant, weight, .. }, arrived, began, charged, .. } =
             state.entries.remove(self.key);
+        state.seats.taken -= usize::from(charged.is_some());
         if let Some(began) = began {
             let seats = state.holdings.end(state.now, tenant, weight, Since::FirstToken, began);
             state.line.set_rent(state.now, tenant, RENT * seats as f32 / weight);

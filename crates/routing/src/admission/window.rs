@@ -261,6 +261,7 @@ impl Window {
             is_limited: self.is_limited(),
             must_yield: false,
             is_shedding: false,
+            lacks_seat: false,
             awaited_blocks: 0,
             wants_sample: now >= self.next_sample,
             delay_s: delay_s.max(self.fetch_delay_s - self.distance_s).max(least_s),
@@ -278,6 +279,8 @@ pub struct Network {
     pub must_yield: bool,
     /// There is an overload, and the request is not spared by it.
     pub is_shedding: bool,
+    /// Workers are short of CPU, and another answer would make them all late.
+    pub lacks_seat: bool,
     /// The memory that it must leave to more urgent requests, at any router.
     pub awaited_blocks: u64,
     pub(super) wants_sample: bool,

@@ -62,7 +62,7 @@ pub(super) fn request(arrived: Time, extra_wait: Duration) -> Driver {
 }
 
 pub(super) fn at_pace(share: f32) -> Load {
-    let shortage = (share < 1.0).then_some(Shortage { share, token_s: 0.0, slip: 0.0 });
+    let shortage = (share < 1.0).then_some(Shortage { share, token_s: 0.0, slip: 1.0 - share });
     Load { paces: Paces::stand_in(share), shortage, ..Load::default() }
 }
 

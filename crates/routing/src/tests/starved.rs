@@ -136,10 +136,17 @@ fn a_stream_leaves_a_frozen_worker_in_time_though_a_starved_fleets_budget_is_spe
 #[test]
 fn new_requests_wait_while_most_workers_are_starved_and_no_longer() {
     let mut rig = Rig::new(FLEET);
-    for (share, is_placed) in [(0.8, true), (0.1, false), (1.0, true)] {
-        rig.run_for(1, share);
+    let mut open = Vec::new();
+    let mut is_placed = |rig: &mut Rig| {
+        let is_placed = matches!(rig.step(Cue::Timer), Action::Start(_));
+        let last = std::mem::replace(&mut rig.request, request(rig.router.now, Duration::ZERO));
+        open.extend(is_placed.then_some(last));
+        is_placed
+    };
+    assert!((0..100).all(|_| is_placed(&mut rig)));
+    for (share, seconds, placed) in [(0.97, 3, true), (0.8, 2, false), (1.0, 2, true)] {
+        rig.run_for(seconds, share);
         rig.request = request(rig.router.now, Duration::ZERO);
-        assert_eq!(matches!(rig.step(Cue::Timer), Action::Start(_)), is_placed, "{share}");
-        rig.run_at(share);
+        assert_eq!(is_placed(&mut rig), placed, "{share}");
     }
 }

@@ -10,6 +10,7 @@ use slab::Slab;
 
 use super::elsewhere::Elsewhere;
 use super::overload::{Beyond, Overload};
+use super::tuning::LONGEST_HOLD;
 use super::usage::{Fading, Usage};
 use quillpath_core::scheduler::{Meter, Priority, Standing};
 use quillpath_core::wire::Traffic;
@@ -124,6 +125,7 @@ pub struct Line {
     new_work: Fading,
     elsewhere: Elsewhere,
     served: Meter,
+    served_at: Time,
     usual: MeanUsage,
     /// On other requests, and on patient ones.
     pressures: [Pressure; 2],
@@ -187,6 +189,7 @@ impl Line {
         self.usual.add(now, ask.cost, self.usage(now, ask.tenant) + ask.charge() / 2.0);
         self.usage.account(now, ask.tenant).served.add(now, ask.charge());
         self.served.add(now, ask.cost);
+        self.served_at = now;
         if !ask.is_turn {
             self.new_work.add(now, ask.charge());
         }
@@ -337,10 +340,18 @@ impl Line {
         // Shares are judged as places are, so turns have not had theirs while new work gets most.
         let lead = pressure.borne.get(now).filter(|_| ask.is_turn && !self.is_congested);
         let usage = usage - NEAR_SHARE * lead.unwrap_or(0.0);
-        let kept_s = kept_s + if pressure.is_over_share(now, usage) { 0.0 } else { UNDER_SHARE_S };
+        let is_over_share = pressure.is_over_share(now, usage);
+        let kept_s = kept_s + if is_over_share { 0.0 } else { UNDER_SHARE_S };
         let kept_s = if now - since > SETTLED.0 { kept_s.max(SETTLED.1) } else { kept_s };
         let per_s = self.served.share(now);
-        let is_shed = ahead > kept_s * (per_s + pressure.chance) && now - since >= Self::PATIENCE;
+        // Its place predicts nothing if what it needs stays taken, while others pass it.
+        let is_stuck = is_over_share
+            && self.served_at > since
+            && !ask.is_patient
+            && self.beyond.workers > 0
+            && now - since >= knob!("QP_HOLD").map_or(LONGEST_HOLD, Duration::from_secs_f32);
+        let is_far_back = ahead > kept_s * (per_s + pressure.chance);
+        let is_shed = is_stuck || is_far_back && now - since >= Self::PATIENCE;
         if is_shed {
             let account = self.usage.account(now, ask.tenant);
             account.shed.add(now, ask.charge());
