@@ -102,6 +102,12 @@ impl Search<'_> {
     /// The seconds until a worker grants its link. A predicted wait leaves out the copies that a job
     /// would pass, so by that alone jobs would keep entering, and starve those where none is shed.
     fn link_excess_s(&self, estimate: &Estimate) -> f32 {
+        if self.is_new() && !self.is_last_call() && (self.is_paced() || knob!("QP_ALWAYS").is_some()) {
+            let [short, long] = estimate.lane.waited;
+            if knob!("QP_WSHORT").is_some_and(|it| short > it) || knob!("QP_WLONG").is_some_and(|it| long > it) {
+                return 0.1;
+            }
+        }
         let asks = estimate.copy.is_long && self.is_new() && !self.is_last_call();
         let queued_s: f32 = estimate.link.peers.iter().sum();
         if asks { queued_s - LINK_QUEUE_S } else { f32::NEG_INFINITY }

@@ -1,5 +1,13 @@
 //! Choosing a worker for a request, and where that worker should get the blocks that it lacks.
 
+macro_rules! knob {
+    ($name:literal) => {{
+        static IT: std::sync::LazyLock<Option<f32>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
+        *IT
+    }};
+}
+
 mod choice;
 mod claim;
 mod endpoints;

@@ -135,6 +135,8 @@ pub struct Outlook {
     pub rivals: [f32; 2],
     /// The same, less that of far heavier tenants.
     pub peers: [f32; 2],
+    /// How long the short peers have waited, and the long ones that are turns.
+    pub waited: [f32; 2],
     /// The share of the resource that short jobs leave.
     pub spare: f32,
     /// The part of its long rivals that it would go ahead of.
@@ -216,6 +218,10 @@ impl Backlog {
             let is_vast = flow.tenant != new.tenant && flow.seconds > VAST * new.seconds.max(1.0);
             if !is_far_heavier && !is_vast {
                 outlook.peers[usize::from(flow.is_long)] += flow.seconds;
+                let waited = &mut outlook.waited[usize::from(flow.is_long)];
+                if !flow.is_long || flow.new_work.is_none() {
+                    *waited = waited.max(flow.waited);
+                }
             }
             outlook.overtaken += if both_long { flow.seconds - before.max(shorter) } else { 0.0 };
         }

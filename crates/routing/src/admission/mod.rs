@@ -309,6 +309,7 @@ impl Ticket {
             if entry.charged.is_none() {
                 entry.charged = Some(now);
                 state.seats.taken += 1;
+                if let Some(n) = knob!("QP_LOG") { use std::io::Write; std::fs::OpenOptions::new().append(true).create(true).open(format!("/tmp/grant/door{n}.log")).unwrap().write_all(format!("{}\n", (now - entry.arrived).as_secs_f32()).as_bytes()).unwrap(); }
                 state.line.serve(now, &entry.ask);
                 state.line.note_unheld(now, &entry.ask);
             }

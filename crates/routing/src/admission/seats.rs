@@ -42,6 +42,7 @@ impl Seats {
         let slip = Meter::share_since(now - then, before, reported);
         self.excused -= (self.excused - reported).max(0.0) / 4.0;
         let taken = self.taken as f32;
+        if knob!("QP_SEATLOG").is_some() { use std::io::Write; writeln!(std::fs::OpenOptions::new().append(true).create(true).open(format!("/tmp/grant/seats{}.log", std::process::id())).unwrap(), "{reported:.2} {slip:.2} {taken} {:.0} {:.2}", self.limit.unwrap_or(0.0), self.excused).unwrap(); }
         if slip <= LATE_SLIP + 2.0 * self.excused {
             (self.calm_rounds, self.late_rounds) = (self.calm_rounds + 1, 0);
             let growth = 1.0 + SEAT_GROWTH * self.calm_rounds as f32;

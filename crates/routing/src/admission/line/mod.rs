@@ -327,6 +327,8 @@ impl Line {
         let per_s = self.served.share(now);
         // Its place predicts nothing, since those that need no grant pass it.
         let is_stuck = ask.awaits_grant && is_over_share && now - since >= LONGEST_HOLD;
+        let waited_s = (now - since).as_secs_f32();
+        let is_stuck = is_stuck || !ask.is_patient && self.beyond.workers > 0 && (knob!("QP_LONGEST").is_some_and(|it| is_over_share && waited_s > it) || knob!("QP_UNDER").is_some_and(|it| ask.awaits_grant && waited_s > it));
         let is_far_back = ahead > kept_s * (per_s + pressure.chance);
         let is_shed = is_stuck || is_far_back && now - since >= Self::PATIENCE;
         if is_shed {
