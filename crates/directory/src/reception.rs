@@ -77,7 +77,7 @@ impl Reception {
             Urgency::Trunk if link.1.peer().is_store => return,
             Urgency::Trunk => self.stream_runtime.spawn(self.directory.clone().relay_for(link)),
             Urgency::Prompt | Urgency::Bulk => self.job_runtime.spawn(self.clone().pair(link)),
-            Urgency::Patient => self.stream_runtime.spawn(self.clone().run(link)),
+            Urgency::Patient => link.1.runtime().clone().spawn(self.clone().run(link)),
         };
     }
 
@@ -124,10 +124,7 @@ impl Reception {
     }
 
     /// Welcomes a node, and waits for its hello and its job link.
-    async fn greet(
-        &self,
-        (sender, receiver): &mut Link,
-    ) -> Option<(Node, (Ledger, Box<Outline>), Link)> {
+    async fn greet(&self, (sender, receiver): &mut Link) -> Option<(Node, (Ledger, Box<Outline>))> {
         let (ticket, (waiting, jobs)) = (Ticket(fastrand::u64(..)), oneshot::channel());
         let is_store = receiver.peer().is_store;
         self.tickets.lock().insert((ticket, is_store), waiting);
@@ -176,7 +173,7 @@ impl Reception {
                 unreached: Vec::new(),
                 gone,
             };
-            Some((node, (theirs, outline), timeout(PATIENCE, jobs).await.ok()?.ok()?))
+            Some((node, (theirs, outline)))
         };
         let greeted = greeted.await;
         self.tickets.lock().remove(&(ticket, is_store));
@@ -197,13 +194,11 @@ impl Reception {
 
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
-        let Some((mut node, (theirs, outline), (orders, updates))) =
-            self.expect(self.greet(&mut link)).await
-        else {
+        let Some((mut node, (theirs, outline))) = self.expect(self.greet(&mut link)).await else {
             return;
         };
-        // Its job link took three to open.
-        let round_trip = (clock::now() - welcomed) / 3;
+        let orders = link.0.clone();
+        let round_trip = clock::now() - welcomed;
         let (member, role, incarnation) =
             (node.member.clone(), node.role.clone(), node.incarnation);
         let (name, (sender, mut receiver)) = (member.name.clone(), link);
@@ -249,33 +244,24 @@ impl Reception {
         };
         directory.followed.join(slot, &role, incarnation, sender.clone());
         queue.push(slot, Input::Joined(incarnation, sender.clone()));
-        let runtime = updates.runtime().clone();
-        let passing = pass_updates(
-            self.directory.clone(),
-            (orders.clone(), updates),
-            slot,
-            watcher.cloned(),
-            sender.clone(),
-            round_trip,
-        );
-        let (task, mut passing) = passing.remote_handle();
-        runtime.spawn(task);
         let parts = if watcher.is_some() { QUEUED_WORKER_PARTS } else { QUEUED_STORE_PARTS };
         let (parts, network) = (Arc::new(Semaphore::new(parts)), &self.network);
         let courier = watcher.map(|_| &*self.courier);
-        let session = Session { directory, network, queue, courier, slot, incarnation, parts };
+        let session = Session {
+            directory,
+            network,
+            queue,
+            courier,
+            slot,
+            incarnation,
+            parts,
+            watcher: &*self.watcher,
+        };
         session.serve(&sender, &mut receiver, last_probe(&name)).await;
 
         directory.leases.link_closed(slot);
         directory.followed.leave(slot);
         sender.end_like(&orders);
-        let patience = if sender.was_hung_up() { LAST_WORDS } else { Duration::ZERO };
-        let ended = timeout(patience, &mut passing).await;
-        orders.end_like(&sender);
-        let (round_trip, updates) = match ended {
-            Ok(ended) => ended,
-            Err(_) => passing.await,
-        };
         let was_hung_up = sender.was_hung_up() || orders.was_hung_up();
         if let Some(courier) = courier {
             let is_proxied = receiver.peer().is_proxied;
@@ -291,7 +277,7 @@ impl Reception {
         };
         drop((sender, orders));
         let reopen = async |it: Receiver<_>| it.reopen().await.map(|link| self.receive(link));
-        tokio::join!(reopen(receiver), reopen(updates));
+        reopen(receiver).await;
         OptionFuture::from(keeping).await;
     }
 

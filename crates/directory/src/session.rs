@@ -36,6 +36,7 @@ pub struct Session<'a> {
     pub slot: Slot,
     pub incarnation: Incarnation,
     pub parts: Arc<Semaphore>,
+    pub watcher: &'a dyn super::Watcher,
 }
 
 impl Session<'_> {
@@ -122,6 +123,15 @@ impl Session<'_> {
                     self.directory.hear_news(*news, !receiver.peer().is_store, self.network)
                 }
                 (Some(ToRouter::Stock(part)), _) => members.lock().took_stock(slot, part),
+                (Some(ToRouter::Job(id, update)), Some(_)) => self.watcher.update(slot, id, update),
+                (Some(ToRouter::Pong(sent)), Some(_)) => self.watcher.pong(slot, sent),
+                (Some(ToRouter::Unreached(it)), _) => members.lock().note_unreached(slot, it),
+                (Some(ToRouter::LacksDisk(lacks)), _) => members.lock().note_disk(slot, lacks),
+                (Some(ToRouter::Withdrawn), _) => members.lock().withdraw(slot),
+                (Some(ToRouter::Leaving), _) => {
+                    members.lock().note_leaving(slot);
+                    self.watcher.leaving(slot);
+                }
                 (Some(ToRouter::Noted(remains)), _) => members.lock().noted(slot, remains),
                 _ => return,
             }

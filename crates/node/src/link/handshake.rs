@@ -142,8 +142,8 @@ impl Credentials {
         });
         let (mut runtime, urgency) = (Handle::current(), if dialling { urgency } else { asked });
         let other = match (side, asked) {
-            (Side::Listener { patient, .. }, Urgency::Patient | Urgency::Trunk) => Some(patient),
-            (Side::Listener { .. }, Urgency::Prompt) => crate::cores::next(),
+            (Side::Listener { patient, .. }, Urgency::Trunk) => Some(patient),
+            (Side::Listener { .. }, Urgency::Prompt | Urgency::Patient) => crate::cores::next(),
             _ => None,
         };
         if let Some(other) = other {

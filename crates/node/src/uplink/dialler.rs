@@ -260,11 +260,7 @@ impl Dialler {
         {
             self.reporter.forget(gone);
         }
-        let opening = shared.network.dial_patiently(dialled, Urgency::Prompt);
-        let (jobs, mut orders) = match job_link {
-            Some(link) => link,
-            None => self.wait_for((dialled, patience), opening).await?,
-        };
+        let jobs = sender.clone();
         let is_this = |link: &LinkedRouter| link.incarnation == incarnation;
         let first = shared.links.send_if_modified(|links| {
             let first = !links.iter().any(is_this);
@@ -277,7 +273,7 @@ impl Dialler {
         shared.untried.lock().remove(dialled);
         if !first {
             // Another address leads to the same router. Stand by until that link ends.
-            drop((sender, receiver, jobs, orders));
+            drop((sender, receiver, jobs));
             let _ = shared.links.subscribe().wait_for(|links| !links.iter().any(is_this)).await;
             return Ok(());
         }
@@ -297,7 +293,6 @@ impl Dialler {
             folder: shared.folder.get().cloned(),
         });
         self.gossip.add((incarnation, address), sender.clone(), told);
-        let _ = jobs.send(&ToRouter::Jobs(ticket));
         shared.farewells.lock().iter().for_each(|farewell| _ = jobs.send(farewell));
         let id = RouterId(self.next_id.fetch_add(1, Ordering::Relaxed));
         let is_vouched_for = self.reporter.add(id, incarnation, sender.clone());
@@ -311,12 +306,10 @@ impl Dialler {
         };
         let outcome = tokio::select! {
             never = log_recovery => never,
-            outcome = self.take_orders((id, incarnation), at, &jobs, &mut orders) => outcome,
             outcome = self.serve(dialled, (id, incarnation), [&sender, &jobs], &mut receiver, is_vouched_for) => outcome,
         };
         sender.end_like(&jobs);
         jobs.end_like(&sender);
-        *parted = sender.is_parted().then_some([receiver, orders]);
         self.reporter.remove(id);
         self.gossip.remove(incarnation);
         self.let_go((id, incarnation));

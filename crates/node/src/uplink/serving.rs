@@ -14,8 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::RouterId;
 use super::dialler::{Dialler, SHORTEST_REDIAL, TRIAL};
+use super::{RouterId, RouterLink, Way};
 use crate::clock::{self, Alarm};
 use crate::link::{Receiver, Sender, Urgency, resending_time};
 
@@ -51,6 +51,7 @@ impl Dialler {
         // Since both links were last known to pass. With jobs at stake, the job link must show that.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
         let mut is_relay = false;
+        let way = RouterLink { id: router, way: Way::Link(jobs.clone()) };
         loop {
             // A relay's own silence speaks for the routers behind it. A bridge may get jobs to lose.
             let is_hushed = *is_vouched_for.borrow_and_update() && !is_relay;
@@ -130,6 +131,8 @@ impl Dialler {
                     let now = clock::now();
                     self.update_roster(|roster| alive.iter().for_each(|&it| roster.heard(it, now)));
                 }
+                FromRouter::Job(id, order) => self.holder.order(&way, id, order),
+                FromRouter::Ping(sent) => _ = jobs.send(&ToRouter::Pong(sent)),
                 FromRouter::Repair(repair) => self.reporter.repair(router, sender, repair),
                 FromRouter::Follow(partitions) => self.reporter.follow(router, partitions),
                 FromRouter::Fleet(fleet) => self.learn(incarnation, fleet),
