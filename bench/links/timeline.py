@@ -12,7 +12,7 @@ from gauges import busy_s
 
 # Scraping all would load the machine that is being measured.
 WATCHED = 2
-LEVELS = {"credited": "streams_credited", "open": "requests_in_flight", "held": "requests_held"}
+LEVELS = {"relayed": "streams_relayed", "credited": "streams_credited", "open": "requests_in_flight", "held": "requests_held"}
 RATES = {
     "ok": 'requests_total{outcome="answered"}',
     "refused": "refusals_total",
