@@ -125,7 +125,7 @@ impl Paths {
     pub fn reading(&mut self, trunk: TrunkId, time: Time) -> Reading {
         let changes = self.trunks.get_mut(&trunk).map(|trunk| {
             trunk.silent_beats += 1;
-            self.has_lost_relay |= trunk.silent_beats == SILENT_BEATS;
+            self.has_lost_relay |= trunk.silent_beats == silent();
             std::mem::take(&mut trunk.changes)
         });
         Reading { time, changes: changes.unwrap_or_default() }
@@ -144,20 +144,21 @@ impl Paths {
     /// A worker that has missed a direct probe gets no relay. It then hears nothing of this router,
     /// and so finds out that their link is dead.
     pub fn step(&mut self, node: Incarnation, link: OwnLink, leases: &Leases, now: Time) -> Step {
-        let best = self.best(node).filter(|_| !link.has_missed);
+        let best = self.best(node).filter(|_| !link.has_missed || { static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_KEEP").map_or(0, |it| it.parse().unwrap())); *IT } == 1);
         let Some(path) = self.paths.get_mut(&node) else { return Step::Probe };
         let old = std::mem::replace(&mut path.trunk, best);
         if old != best {
             (path.passed, path.echoed) = (Time::ZERO, Time::ZERO);
         }
         path.link = link;
-        let due = path.limit(path.echoed) + RELAYED_LIFE;
+        let life = Duration::from_millis({ static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_LIFE").map_or(1250, |it| it.parse().unwrap())); *IT });
+ let due = path.limit(path.echoed) + life;
         let step = if best.is_some() && now < due {
             leases.answered(path.slot, path.limit(path.passed));
-            Step::Rest(due)
+            Step::Rest(due.min(now + RELAYED_LIFE))
         } else {
             // A repair stays on the worker's own link, where nothing overtakes it.
-            if now - path.passed < RELAYED_LIFE && leases.is_credited(path.slot, now) {
+            if now - path.passed < life && leases.is_credited(path.slot, now) {
                 path.echoed = now;
                 Step::Hush
             } else {
@@ -205,10 +206,10 @@ impl Paths {
     /// By rendezvous hashing, so a router that comes or goes moves only its own share.
     fn best(&self, node: Incarnation) -> Option<TrunkId> {
         let heard =
-            self.trunks.iter().filter(|it| self.is_large && it.1.silent_beats < SILENT_BEATS);
+            self.trunks.iter().filter(|it| self.is_large && it.1.silent_beats < silent());
         let rank = |relay: Incarnation| xxh3_64_with_seed(&node.0.to_le_bytes(), relay.0);
         let (&best, _) = heard.clone().max_by_key(|it| rank(it.1.relay))?;
-        heard.clone().nth(LEAST_RELAYS - 1).and(Some(best))
+        heard.clone().nth({ static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_LEAST").map_or(2, |it| it.parse().unwrap())); *IT } as usize).and(Some(best))
     }
 
     fn want(&mut self, trunk: Option<TrunkId>, node: Incarnation, is_wanted: bool) {
@@ -217,3 +218,4 @@ impl Paths {
         }
     }
 }
+fn silent() -> u32 { let it = { static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_BEATS").map_or(3, |it| it.parse().unwrap())); *IT }; it as u32 }

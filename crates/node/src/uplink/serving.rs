@@ -85,7 +85,7 @@ impl Dialler {
                         is_only_slow.then(|| sender.part());
                         bail!("it went silent");
                     }
-                    if silence >= RELAY_SILENCE && std::mem::take(&mut is_relay) {
+                    if silence >= Duration::from_millis({ static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_NODE").map_or(1000, |it| it.parse().unwrap())); *IT }) && std::mem::take(&mut is_relay) {
                         self.reporter.probed_through(router, &[]);
                     }
                     let is_in_doubt = silence == DOUBT_AFTER || is_hushed && doubt >= DOUBT_AFTER;
