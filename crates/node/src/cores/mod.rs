@@ -4,6 +4,7 @@
 //! stream's memory stays in one core's cache, and tasks run in the order in which they became ready.
 //! A process that has not [started](start) these runs everything on its one runtime.
 
+mod nap;
 mod rounds;
 mod turnstile;
 
@@ -51,7 +52,11 @@ struct Core {
 /// calls `on_idle` when it runs out of work.
 pub fn start(on_idle: fn()) -> io::Result<()> {
     let start = |_| {
-        let runtime = runtime().on_thread_park(on_idle).build()?;
+        let rest = move || {
+            on_idle();
+            nap::take();
+        };
+        let runtime = runtime().on_thread_park(rest).build()?;
         let (rounds, connections) = Default::default();
         let (turnstile, turning) = Turnstile::new();
         let core = Core { runtime: runtime.handle().clone(), rounds, turnstile, connections };
@@ -106,6 +111,7 @@ pub(crate) fn mean_lateness() -> Duration {
 /// let two batches share a write.
 pub fn note_batch() -> Option<Seat<'static>> {
     let rounds = rounds()?;
+    nap::count_batch();
     if rounds.batches.fetch_add(1, Relaxed) % BATCHES_IN_A_MEASURE == BATCHES_IN_A_MEASURE - 1 {
         rounds.keep_measuring();
     }
