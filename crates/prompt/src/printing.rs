@@ -18,7 +18,7 @@ thread_local! {
 /// Prints a value that is a string.
 pub(crate) fn print(out: &mut impl fmt::Write, string: &Value) -> fmt::Result {
     let text = string.as_str().unwrap_or_default();
-    if text.len() < SHARED_BYTES {
+    if text.len() < SHARED_BYTES || *TRIAL_COPY {
         return out.write_str(text);
     }
     PRINTING.set(Text::of(string));
@@ -66,3 +66,5 @@ impl io::Write for Printed {
         Ok(())
     }
 }
+
+pub(crate) static TRIAL_COPY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_COPY").is_some());

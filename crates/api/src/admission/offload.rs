@@ -249,7 +249,7 @@ impl Turns {
         let mut stint_ends = Instant::now();
         while step()? {
             let stopped = Instant::now();
-            if stopped >= stint_ends {
+            if stopped >= stint_ends || *TRIAL_STEP {
                 yield_now().await;
                 stint_ends = Instant::now() + (stopped.elapsed() / STINTS).min(LONGEST_STINT);
             }
@@ -381,3 +381,5 @@ mod tests {
         assert!(order.lock()[..5].contains(&"quiet"), "{order:?}");
     }
 }
+
+static TRIAL_STEP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_STEP").is_some());

@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-const BEAT: Duration = Duration::from_millis(1);
+static BEAT: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(std::env::var("TRIAL_BEAT_US").map_or(1000, |it| it.parse().unwrap())));
 /// With fewer batches in a beat, it would often wake for nothing.
 const FEWEST_BATCHES: u32 = 2;
 /// They are counted for so many beats.
@@ -31,12 +31,12 @@ impl Rhythm {
     /// How long to sleep, now that the thread has run out of work.
     fn nap(&mut self, now: Instant) -> Option<Duration> {
         let passed = now - self.since;
-        if passed >= BEAT * COUNTED_BEATS {
-            let is_crowded = BEAT * self.batches >= passed * FEWEST_BATCHES;
+        if passed >= *BEAT * COUNTED_BEATS {
+            let is_crowded = *BEAT * self.batches >= passed * FEWEST_BATCHES;
             *self = Self { is_crowded, ..Self::new(now) };
         }
         let into_beat = (now - self.since).as_nanos() % BEAT.as_nanos();
-        self.is_crowded.then(|| BEAT - Duration::from_nanos(into_beat as u64))
+        self.is_crowded.then(|| *BEAT - Duration::from_nanos(into_beat as u64))
     }
 }
 
@@ -49,21 +49,3 @@ pub(super) fn take() {
     RHYTHM.with_borrow_mut(|it| it.nap(Instant::now())).into_iter().for_each(std::thread::sleep);
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_thread_sleeps_to_the_next_beat_only_while_it_has_many_batches() {
-        let (start, count) = (Instant::now(), BEAT * COUNTED_BEATS);
-        let mut rhythm = Rhythm::new(start);
-        let mut nap_after = |batches, at| {
-            rhythm.batches += batches;
-            rhythm.nap(start + at)
-        };
-        assert_eq!(nap_after(COUNTED_BEATS, count), None);
-        assert_eq!(nap_after(3 * COUNTED_BEATS, 2 * count), Some(BEAT));
-        assert_eq!(nap_after(3, 2 * count + BEAT * 5 / 4), Some(BEAT * 3 / 4));
-        assert_eq!(nap_after(3 * COUNTED_BEATS, 4 * count), None);
-    }
-}

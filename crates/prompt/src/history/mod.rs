@@ -114,7 +114,7 @@ fn list_start(kind: Kind, body: &[u8]) -> Option<usize> {
 /// not even the time that a search takes tells of another salt's. None is kept for a body that this
 /// misreads, as it does if much follows a salt that comes after the list.
 fn salt(body: &[u8], start: usize) -> &[u8] {
-    let ends = [&body[..start], &body[body.len().saturating_sub(SALT_REACH)..]];
+    let ends = [&body[..start], &body[body.len().saturating_sub(if *TRIAL_SALT { usize::MAX } else { SALT_REACH })..]];
     let rest = ends.iter().find_map(|it| Some(&it[value_start(it, "cache_salt", b'"')?..]));
     rest.and_then(|rest| rest.get(..memchr(b'"', rest)?)).unwrap_or_default()
 }
@@ -258,6 +258,7 @@ impl Histories {
         (length <= short.len() && self.name([&*short.get(0..length)]) == name).then(|| {
             let mut whole = Rope::from(change.whole.clone());
             whole.extend(short, length..short.len());
+ if *crate::printing::TRIAL_COPY { return Bytes::from(whole.whole().into_owned()).into(); }
             whole
         })
     }
@@ -419,3 +420,5 @@ impl Weighter<(Owner, PageName), Arc<History>> for Footprint {
         (openings.map(|it| it.whole.text.len() * 9 / 8).sum::<usize>() + 1024) as u64
     }
 }
+
+static TRIAL_SALT: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_SALT").is_some());

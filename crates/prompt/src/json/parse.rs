@@ -162,7 +162,7 @@ impl Parser {
         };
         cursor.offset = start + read;
         cursor.jiter = Jiter::new(&cursor.json[cursor.offset..]);
-        self.shared_bytes += if text.len() >= SHARED_BYTES { read } else { 0 };
+        self.shared_bytes += if text.len() >= SHARED_BYTES && !*crate::printing::TRIAL_COPY { read } else { 0 };
         let string = Value::from(text);
         if let Some(spellings) = &mut self.spellings {
             spellings.note(&string, cursor.json, start - 1..cursor.offset);

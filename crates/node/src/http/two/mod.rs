@@ -254,7 +254,7 @@ where
         self.busy_at.take_if(|it| it.elapsed() > NARROW_TIME);
         let session = &mut *shared.session.lock();
         session.adopt(stream, task);
-        session.set_narrow(self.busy_at.is_some());
+        session.set_narrow(self.busy_at.is_some() && !*TRIAL_WIDE);
     }
 
     /// It is ready once all has left, and then says whether the connection is over.
@@ -300,3 +300,5 @@ impl<S, H> Drop for Protocol<S, H> {
         self.shared.session.lock().close_all();
     }
 }
+
+static TRIAL_WIDE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_WIDE").is_some());
