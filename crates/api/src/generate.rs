@@ -119,7 +119,7 @@ impl<B: Backend> Service<B> {
             };
             let mut request = self.request(&mut admitted, head, wanted);
             // Nothing but its last token matters to such an answer, and that never waits.
-            if matches!(&plan, Plan::StandIn { output, .. } if !request.is_streamed && !output.has_stops())
+            if matches!(&plan, Plan::StandIn { output, .. } if !request.is_streamed && !output.has_stops() && !crate::is_trial("short-batches"))
             {
                 request.batch = PROGRESS_INTERVAL;
             }

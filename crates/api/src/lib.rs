@@ -342,3 +342,10 @@ impl Api {
         self.metering.close(|| drop(connections)).await;
     }
 }
+
+/// The variant that `TRIAL` names.
+fn is_trial(name: &str) -> bool {
+    static NAMED: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
+    *NAMED == name
+}

@@ -120,7 +120,7 @@ impl Chunks {
 
     fn learn(&mut self, chunk: &Chunk, json: &[u8], event: &[u8]) -> Option<()> {
         self.misfits = self.misfits.wrapping_add(1);
-        (self.misfits < MOST_MISFITS).then_some(())?;
+        (self.misfits < MOST_MISFITS && !crate::is_trial("no-moulds")).then_some(())?;
         let mould = Mould::of(&quillpath_splice::Chunk::read(json), json, None)?;
         let (mut blank, (piece, _)) = (chunk.clone(), mould.piece(event)?);
         let place = blank.pieces().position(|it| !it.is_empty())?;

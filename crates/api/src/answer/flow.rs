@@ -111,7 +111,7 @@ impl<S: Source> Flow<S> {
         }
         let (removal, has_outlet) = (self.tally.watch.as_deref().cloned(), self.outlet.is_some());
         let flow = Arc::new(Mutex::new(self));
-        if has_outlet {
+        if has_outlet && !crate::is_trial("no-tap") {
             answer.pour_into(flow.clone());
         }
         event_stream(events(answer, flow, removal))

@@ -89,10 +89,15 @@ impl StandIn {
             let closing_events = if tokens.len() >= output.wanted().len() { 3 } else { 0 };
             writer.out.reserve((tokens.len() + closing_events) * EVENT_BYTES);
         }
+        let merges = writer.out.tokens > 0 && crate::is_trial("one-event");
+        let mut merged = smallvec::SmallVec::<[u8; 128]>::new();
         output.push(tokens, |count, text| {
             writer.out.tokens = count;
-            writer.delta(ascii(text));
+            if merges { merged.extend_from_slice(text) } else { writer.delta(ascii(text)) }
         });
+        if !merged.is_empty() {
+            writer.delta(ascii(&merged));
+        }
         writer.out.tokens = output.settled();
         tally.count_output(output.settled().saturating_sub(output.resumed_at()));
         self.in_turn += tokens.len();
