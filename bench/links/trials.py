@@ -11,10 +11,11 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from typing import Any
 
 import cluster
+import timeline
 from gauges import Gauge, Roles, router_counts
 
 Figures = dict[str, Any]
@@ -23,6 +24,7 @@ FAULT_AT_S, STALL_S = 6, 4
 STEADY_S, FAULTED_S = 20, 32
 # The wave needs a generator for each fifth of the conversations.
 FIFTHS = 5
+FROZEN = 0.08
 
 
 def recovery_s(timelines: list[list[Figures]], since: int) -> int | None:
@@ -63,6 +65,9 @@ class Trials:
             roles.setdefault(node.role, []).append(node.pid)
         return roles
 
+    def watched(self) -> AbstractContextManager[None]:
+        return timeline.printed(self.fleet.routers) if self.args.timeline else nullcontext()
+
     def spawn(self, argv: list[str], **options: Any) -> subprocess.Popen[bytes]:
         process = self.exits.enter_context(subprocess.Popen(argv, **options))
         self.exits.callback(process.kill)
@@ -92,7 +97,8 @@ class Trials:
 
     def warm_up(self) -> Figures:
         gauge = Gauge(self.roles())
-        reports = [it() for it in self.generators([self.args.seed] * 2, "--only-step=0")]
+        with self.watched():
+            reports = [it() for it in self.generators([self.args.seed] * 2, "--only-step=0")]
         return gauge.read() | {"wrong": sum(report["wrong"] for report in reports)}
 
     def step(
@@ -111,8 +117,9 @@ class Trials:
         counts = router_counts(self.fleet.routers)
         time.sleep(max(0, start + FAULT_AT_S - time.time()))
         gauge = Gauge(self.roles())
-        figures = fault() if fault else {}
-        time.sleep(max(0, start + length - 1 - time.time()))
+        with self.watched():
+            figures = fault() if fault else {}
+            time.sleep(max(0, start + length - 1 - time.time()))
         figures |= gauge.read()
         reports = [report() for report in generators]
         steps = [report["steps"][0] for report in reports]
@@ -207,6 +214,21 @@ class Trials:
 
         return self.step(self.args.rate, fault, fault_s=STALL_S)
 
+    def freeze_workers(self) -> Figures:
+        """They stay frozen until the step has ended."""
+        workers = self.fleet.workers
+        frozen = random.Random(self.args.seed).sample(workers, round(FROZEN * len(workers)))
+
+        def send(number: signal.Signals) -> Figures:
+            for worker in frozen:
+                os.kill(worker.pid, number)
+            return {}
+
+        try:
+            return self.step(self.args.wave_rate, lambda: send(signal.SIGSTOP))
+        finally:
+            send(signal.SIGCONT)
+
     def busy(self) -> Figures:
         return self.step(self.args.wave_rate)
 
@@ -235,6 +257,7 @@ ROWS = {
     "restart-all": Trials.restart_all,
     "busy": Trials.busy,
     "wave": Trials.wave,
+    "freeze-workers": Trials.freeze_workers,
 }
 
 
@@ -245,8 +268,9 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--routers", type=int, default=24)
     parser.add_argument("--rows", nargs="*", choices=ROWS, help="those to follow the start")
     parser.add_argument("--rate", type=float, help="chats a second [default: 0.625 a worker]")
-    parser.add_argument("--wave-rate", type=float, help="for busy and wave: fill 70%% of the cores")
+    parser.add_argument("--wave-rate", type=float, help="for the last three rows: fill 70%% of the cores")
     parser.add_argument("--whole-index", action="store_true", help="routers do not divide it")
+    parser.add_argument("--timeline", action="store_true", help="show two routers' every second")
     parser.add_argument("--lead", type=int, default=5, help="seconds for generators to prepare")
     parser.add_argument("--ready-timeout", type=int, default=60)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))

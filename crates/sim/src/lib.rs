@@ -12,6 +12,8 @@ mod cluster;
 pub mod congestion;
 pub mod faults;
 mod hosts;
+#[cfg(test)]
+mod lapses;
 mod message;
 mod model;
 mod network;
