@@ -3,10 +3,10 @@
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
-use quillpath_core::Time;
 use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, Role, ToRouter};
 use quillpath_core::wire::{Coverage, Partition, Partitions};
 use quillpath_core::wire::{Holdings, Slot};
+use quillpath_core::{BlockKey, Time};
 use quillpath_index::partition::Openings;
 use quillpath_index::stream::Scopes;
 use tokio::sync::watch;
@@ -78,6 +78,11 @@ impl Followed {
         *self.coverage.borrow()
     }
 
+    pub fn covers(&self, keys: &[BlockKey]) -> bool {
+        let covered = self.coverage().partitions;
+        keys.first().is_some_and(|first| covered.contains(Partition::of(first.short_hash())))
+    }
+
     /// Another router's answer, less the nodes that are not linked to this one.
     pub fn in_slots(&self, holdings: Holdings<Incarnation>) -> Holdings {
         let slots = &self.nodes.read().slots;
@@ -141,10 +146,10 @@ impl Directory {
         let holdings = Holdings {
             workers: lookup.deepest(wanted.most_workers as usize, fastrand::u64(..), credited),
             stores: wanted.stores.then(|| lookup.store_ranges(credited)),
+            is_partial: self.leases.sight(now).lacks_credit(),
         };
         // Checked last, since no block of a partition goes before its coverage does.
-        let covered = self.followed.coverage().partitions;
-        if keys.first().is_none_or(|first| !covered.contains(Partition::of(first.short_hash()))) {
+        if !self.followed.covers(&keys) {
             return Answer::Declined;
         }
         Answer::Holdings(holdings.rename(|slot| Some(nodes.by_slot.get(&slot)?.0)))

@@ -29,7 +29,8 @@ const ROUTING_HOLDERS: u32 = 16;
 /// The next peer is asked too after this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 /// An answer serves the requests that arrived up to the first of these after its question, until it
-/// is as old as the second. So a request that waits for a worker does not keep asking.
+/// is as old as the second. So a request that waits for a worker does not keep asking, unless
+/// the answer was partial.
 const FRESH: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 /// It is believed for this long from the question. With the peer's lease, that is under 5 s.
 const BELIEVED: Duration = Duration::from_millis(1500);
@@ -171,14 +172,19 @@ impl Directory {
     /// then. Call it shortly before. It returns at once unless another router has to be asked.
     pub async fn locate(&self, keys: &[BlockKey], arrived: Time) {
         let most_age = FRESH[1].min(clock::now() - arrived + FRESH[0]);
-        if self.peers.answer(keys, most_age).is_none() {
+        let is_recent = || self.peers.answer(keys, FRESH[0]).is_some();
+        if self.peers.answer(keys, most_age).is_none_or(|it| it.is_partial && !is_recent()) {
             self.ask_peers(keys, ROUTING_HOLDERS).await;
         }
     }
 
     /// Who holds a prompt. Believe it only of the nodes that the leases say it `credits`.
     pub fn lookup<'a>(&'a self, keys: &'a [BlockKey]) -> Lookup<'a> {
-        self.index.lookup_as_told(keys, self.peers.answer(keys, BELIEVED))
+        let told = self.peers.answer(keys, BELIEVED);
+        if told.is_none() && self.peers.ownership.get().is_some() && !self.followed.covers(keys) {
+            return self.index.lookup(keys).unfollowed();
+        }
+        self.index.lookup_as_told(keys, told)
     }
 
     /// A lookup that leaves out no holder.

@@ -30,6 +30,7 @@ pub struct Lookup<'a> {
     path: SmallVec<[Step; 6]>,
     /// Another router's answer, which stands in for the path.
     told: Option<Arc<Holdings>>,
+    is_unfollowed: bool,
     /// By chunk. A scorer asks about the same chunks for one candidate after another.
     stores: OnceCell<Box<[Cell<Stores>]>>,
 }
@@ -71,11 +72,21 @@ impl<'a> Lookup<'a> {
                 break;
             }
         }
-        Self { index, keys, path, told: None, stores: OnceCell::new() }
+        Self { index, keys, path, told: None, is_unfollowed: false, stores: OnceCell::new() }
     }
 
     pub(super) fn as_told(index: &'a Index, keys: &'a [BlockKey], told: Arc<Holdings>) -> Self {
-        Self { index, keys, path: SmallVec::new(), told: Some(told), stores: OnceCell::new() }
+        Self { keys, told: Some(told), ..Self::new(index, &[]) }
+    }
+
+    /// For a prompt in a partition that the index does not have whole.
+    pub fn unfollowed(self) -> Self {
+        Self { is_unfollowed: true, ..self }
+    }
+
+    /// Whether it leaves out many live holders, unless that is for this router's leases to say.
+    pub(super) fn is_partial(&self) -> Option<bool> {
+        self.told.as_ref().map(|it| it.is_partial).or(self.is_unfollowed.then_some(true))
     }
 
     /// Whether another router has told of this node.

@@ -262,7 +262,7 @@ fn another_routers_answer_stands_in_for_workers_and_if_it_names_them_for_stores(
     for (stores, ranges) in
         [(None, vec![(Slot(9), 0..64)]), (Some(told_stores.clone()), told_stores)]
     {
-        let told = Holdings { workers: vec![(Slot(1), 90), (Slot(2), 40)], stores };
+        let told = Holdings { workers: vec![(Slot(1), 90), (Slot(2), 40)], stores, is_partial: false };
         let lookup = index.lookup_as_told(&keys, Some(told.into()));
         assert_eq!(lookup.deepest(5, 0, |slot| slot != Slot(1)), [(Slot(2), 40)]);
         assert_eq!([0, 1].map(|slot| lookup.overlap(Slot(slot))), [0, 90]);
@@ -471,7 +471,7 @@ fn a_router_that_asks_another_credits_no_store_with_another_kinds_blocks() {
     let direct = peer.lookup(&keys);
     assert_eq!([other, own].map(|it| direct.loadable_to(0, &[it], |_| true)), [0, 64]);
     let stores = Some(direct.store_ranges(|_| true));
-    let answer = quillpath_core::wire::Holdings { workers: Vec::new(), stores };
+    let answer = quillpath_core::wire::Holdings { workers: Vec::new(), stores, is_partial: false };
     let told = new.lookup_as_told(&keys, Some(answer.into()));
     assert_eq!(told.loadable_to(0, &[other], |_| true), 0, "told_credit_has_no_kind");
 }

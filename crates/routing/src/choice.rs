@@ -57,6 +57,8 @@ pub enum Obstacle {
     Network,
     /// It gives way to answers that have begun, or to an older request's claim.
     Stranded,
+    /// The router is short of credit, and sees no worker that has the prompt.
+    Credit,
     NoWorker,
 }
 
@@ -210,6 +212,9 @@ impl Pool {
             choice.search.offered_s = ticket.offered_s();
         }
         let best = choice.best(ticket, &network, &is_wanted)?;
+        if choice.awaits_credit(&best) {
+            return Err(Obstacle::Credit);
+        }
         choice.check_pace(&best)?;
         if keeps_order && ticket.gives_way(query.now) {
             return Err(Obstacle::Workers { excess_s: f32::EPSILON });
@@ -339,6 +344,17 @@ impl Choice<'_> {
         let excess = |it: &Candidate| it.estimate.wait() - search.max_wait_s(&it.estimate);
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
+    }
+
+    /// A hit is a fact, but a miss is one only if the lookup could see the fleet. A conversation that
+    /// is placed blindly is copied or computed again, and that work costs yet more credit.
+    fn awaits_credit(&self, best: &Candidate) -> bool {
+        let Self { query, search, .. } = self;
+        query.tokens as u32 - best.tokens.fast >= SHORT_TOKENS
+            && !search.is_placed
+            && search.standing.priority != Priority::Accepted
+            && search.left.as_secs_f32() > crate::knob("LAST", 4.0)
+            && query.leases.may_overlook(query.lookup, query.now)
     }
 
     /// In a full fleet, a cold prompt waits until the compute that short jobs leave would soon finish

@@ -24,6 +24,7 @@ pub enum Errand {
 impl Pool {
     /// Call every [`Stalls::TICK`](super::Stalls::TICK).
     pub fn errands(&self, now: Time, leases: &Leases) -> Vec<(Slot, Errand)> {
+        leases.sight(now);
         let claim = self.common.lock().claim.get(now);
         let mut errands = Vec::from_iter(claim.map(|(slot, claim)| (slot, Errand::Claim(claim))));
         let slots = Arc::clone(&self.common.lock().slots);

@@ -65,6 +65,10 @@ const SOURCES: usize = 8;
 /// How long a worker is avoided after a job fell silent on it, unless another job speaks.
 const SUSPICION: Duration = Duration::from_secs(6);
 
+pub fn knob(name: &str, default: f32) -> f32 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
 /// One prompt, and the router's knowledge at one moment.
 pub struct Query<'a> {
     pub now: Time,

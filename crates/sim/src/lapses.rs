@@ -9,14 +9,15 @@ use quillpath_load::Fleet;
 use quillpath_load::measure::{Ledger, Outcome, Record, recovery_s};
 use quillpath_load::workload::{Kind, Workload};
 
+use crate::nodes::Weather;
 use crate::overload::setup;
 use crate::{Cluster, Setup};
 
-const FLEET: Fleet = Fleet { workers: 150, blocks_per_worker: 20_000, speed: 1.0 };
+const FLEET: Fleet = Fleet { workers: 100, blocks_per_worker: 20_000, speed: 1.0 };
 const RATE: f64 = 2.0 * FLEET.workers as f64;
 /// An answer lasts 4 s, so all streams are open by then.
-const FAULT_AT: Duration = Duration::from_secs(5);
-const RUN: Duration = Duration::from_secs(22);
+const FAULT_AT: Duration = Duration::from_secs(4);
+const RUN: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 struct Findings {
@@ -88,19 +89,22 @@ fn freeze(share: f64) -> impl FnOnce(&mut Cluster, Time, &mut Rng) {
     }
 }
 
+/// Every node's reports take so long that its lease runs out between two echoes.
+fn late_reports(cluster: &mut Cluster, _: Time, _: &mut Rng) {
+    let late = Weather { delay: Duration::from_millis(2_250), ..Weather::default() };
+    (0..cluster.stores.end).for_each(|node| cluster.change(node, |it| it.uplink.weather = late));
+}
+
 #[test]
 fn show() {
     use rayon::prelude::*;
-    let lines: Vec<_> = (0..9).into_par_iter().map(|case| match case {
+    let lines: Vec<_> = (0..6).into_par_iter().map(|case| match case {
         0 => format!("calm {:?}", run(1, |_, _, _| {})),
         1 => format!("stall 2.2-3 {:?}", run(1, stall(2200..3000))),
         2 => format!("stall 4-5 {:?}", run(1, stall(4000..5000))),
-        3 => format!("stall 6.2-7 {:?}", run(1, stall(6200..7000))),
-        4 => format!("stall 4-7 {:?}", run(1, stall(4000..7000))),
-        5 => format!("freeze 1 {:?}", run(1, freeze(0.001))),
-        6 => format!("freeze 8 {:?}", run(1, freeze(0.08))),
-        7 => format!("freeze 30 {:?}", run(1, freeze(0.3))),
-        _ => format!("freeze 60 {:?}", run(1, freeze(0.6))),
+        3 => format!("late {:?}", run(1, late_reports)),
+        4 => format!("freeze 8 {:?}", run(1, freeze(0.08))),
+        _ => format!("freeze 40 {:?}", run(1, freeze(0.4))),
     }).collect();
     println!("{}", lines.join("\n"));
 }

@@ -20,6 +20,8 @@ pub struct Holdings<Node = Slot> {
     pub workers: Vec<(Node, u32)>,
     /// Only a router that is still loading the stores' chunks asks for these.
     pub stores: Option<Vec<(Node, Range<u32>)>>,
+    /// The router that tells lacks the credit of many live nodes.
+    pub is_partial: bool,
 }
 
 impl<Node: Copy> Holdings<Node> {
@@ -28,7 +30,7 @@ impl<Node: Copy> Holdings<Node> {
         let workers = self.workers.into_iter().filter_map(|(it, to)| Some((name(it)?, to)));
         let store = |(it, blocks)| Some((name(it)?, blocks));
         let stores = self.stores.map(|stores| stores.into_iter().filter_map(store).collect());
-        Holdings { workers: workers.collect(), stores }
+        Holdings { workers: workers.collect(), stores, is_partial: self.is_partial }
     }
 }
 

@@ -1,9 +1,12 @@
 //! Whom a router may trust at this moment.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::LEASE;
+use super::sight::{Lease, Lookout, Sight};
 use crate::Lookup;
 use quillpath_core::Time;
 use quillpath_core::wire::Slot;
@@ -22,11 +25,17 @@ struct Ends {
 }
 
 /// Leases end by the reader's own clock, so nothing has to run for credit to be withdrawn.
-pub struct Leases(Box<[Ends]>);
+pub struct Leases {
+    ends: Box<[Ends]>,
+    /// No slot from this one on has ever had a lease.
+    unused_from: AtomicU32,
+    lookout: Mutex<Lookout>,
+}
 
 impl Default for Leases {
     fn default() -> Self {
-        Self((0..MAX_SLOTS).map(|_| Ends::default()).collect())
+        let (unused_from, lookout) = Default::default();
+        Self { ends: (0..MAX_SLOTS).map(|_| Ends::default()).collect(), unused_from, lookout }
     }
 }
 
@@ -54,6 +63,25 @@ impl Leases {
         self.is_responsive(slot, now + (LEASE - 2 * super::PROBE_INTERVAL))
     }
 
+    /// How all nodes stand. Call it several times a second, since it notices only the lapses that it sees.
+    pub fn sight(&self, now: Time) -> Sight {
+        let lease = |slot| {
+            (self.ends(slot).responsive.load(Ordering::Acquire) > 0).then(|| Lease {
+                is_responsive: self.is_responsive(slot, now),
+                is_fresh: self.is_fresh(slot, now),
+                is_credited: self.is_credited(slot, now),
+            })
+        };
+        let mut lookout = self.lookout.lock();
+        lookout.look(now, (0..self.unused_from.load(Ordering::Relaxed)).map(Slot).map(lease))
+    }
+
+    /// Whether `lookup` could miss many live holders, so that finding none proves nothing.
+    pub fn may_overlook(&self, lookup: &Lookup<'_>, now: Time) -> bool {
+        let sight = self.sight(now);
+        lookup.is_partial().map_or(sight.lacks_credit(), |it| it || sight.lacks_nodes())
+    }
+
     /// The clock reading as of which the index shows the node, unless its stream is out of step.
     pub fn confirmed_at(&self, slot: Slot) -> Option<Time> {
         let end = self.ends(slot).credited.load(Ordering::Acquire);
@@ -62,7 +90,9 @@ impl Leases {
 
     /// Notes that the node has answered a message sent at `sent`.
     pub fn answered(&self, slot: Slot, sent: Time) {
-        self.ends(slot).responsive.fetch_max((sent + LEASE).as_nanos(), Ordering::AcqRel);
+        if self.ends(slot).responsive.fetch_max((sent + LEASE).as_nanos(), Ordering::AcqRel) == 0 {
+            self.unused_from.fetch_max(slot.0 + 1, Ordering::Relaxed);
+        }
     }
 
     /// The same for a probe, whose echo has just come.
@@ -90,6 +120,6 @@ impl Leases {
     }
 
     fn ends(&self, slot: Slot) -> &Ends {
-        &self.0[slot.0 as usize]
+        &self.ends[slot.0 as usize]
     }
 }

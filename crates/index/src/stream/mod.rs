@@ -17,6 +17,7 @@ mod publisher;
 mod reporter;
 mod roster;
 mod scopes;
+mod sight;
 mod subscriber;
 
 #[cfg(test)]
@@ -34,6 +35,7 @@ pub use publisher::Publisher;
 pub use reporter::{Link, Reporter, SNAPSHOT_WINDOW_BYTES};
 pub use roster::Roster;
 pub use scopes::Scopes;
+pub use sight::Sight;
 pub use subscriber::Progress;
 
 /// How long credit lasts from the clock reading that a node has echoed.

@@ -286,6 +286,9 @@ impl Driver {
             (*prompt, *wordings) = (folded.0.unfold().into(), folded.1.restore());
         }
         let Context { shared, model, request, .. } = &self.context;
+        if self.state.awaits_credit() {
+            self.lookup_time = Directory::PATIENCE;
+        }
         if !self.state.is_in_line() && !self.lookup_time.is_zero() {
             let locating = shared.directory.locate(request.prompt.keys(), request.arrived);
             let asked = clock::now();
@@ -419,6 +422,7 @@ fn refusal(cause: routing::Refusal) -> Refusal {
         Held(Obstacle::Workers { excess_s }) => busy(RefusalKind::Queues, excess_s),
         Shed(Obstacle::Workers { excess_s }) => busy(RefusalKind::OverShare, excess_s),
         Held(Obstacle::Network) | Shed(Obstacle::Network) => RefusalKind::Congestion.into(),
+        Held(Obstacle::Credit) | Shed(Obstacle::Credit) => RefusalKind::Congestion.into(),
         Held(Obstacle::NoWorker) | Shed(Obstacle::NoWorker) => RefusalKind::NoWorker.into(),
         Held(Obstacle::Stranded) | Shed(Obstacle::Stranded) => RefusalKind::Queues.into(),
         Late => RefusalKind::Setbacks.into(),

@@ -352,6 +352,11 @@ impl Request {
             && self.retry_at != Time::ZERO
     }
 
+    /// Whether it waits for a better lookup than its last.
+    pub fn awaits_credit(&self) -> bool {
+        self.obstacle == Some(Obstacle::Credit)
+    }
+
     /// Whether a step with this input may look for a worker. The updates of a job that is going well
     /// never do, and nor does news of a spare.
     pub fn may_route(&self, input: &Input) -> bool {

@@ -13,6 +13,7 @@ use quillpath_core::Time;
 use quillpath_core::offer::Offer;
 use quillpath_core::wire::Update;
 
+use super::placing::suspect;
 use super::{
     AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Output, Refusal, Request, Surroundings,
 };
@@ -112,9 +113,12 @@ impl Request {
             Input::Timer if now >= self.deadline() => return Err(input),
             Input::Timer => match &self.attempts.lead {
                 Some(lead) if lead.owed_from.is_none() => {
-                    let slot = lead.slot;
-                    router.query(|pool, _| pool.suspect(now, slot));
-                    self.move_on(Reason::Silence, self.may_have_silenced_lead(router), router);
+                    suspect(lead.slot, router);
+                    if self.sits_out_silence(router) {
+                        self.retry_at = now + REST;
+                    } else {
+                        self.move_on(Reason::Silence, self.may_have_silenced_lead(router), router);
+                    }
                     return Ok(None);
                 }
                 _ => return Err(input),

@@ -13,7 +13,7 @@ use crate::{Candidate, Obstacle, Search};
 use quillpath_core::Time;
 use quillpath_core::names::Needs;
 use quillpath_core::scheduler::{Priority, Standing};
-use quillpath_core::wire::Leg;
+use quillpath_core::wire::{Leg, Slot};
 
 /// So many hand-backs are tried again at once, and only for the wait that was predicted.
 const CHOOSY_REFUSALS: u32 = 2;
@@ -199,6 +199,7 @@ impl Request {
                 return Some(Output::Refuse(Refusal::Held(obstacle)));
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
+            Obstacle::Credit if crate::knob("LINE", 0.0) == 0.0 => f32::MAX,
             _ if ticket.hold(now) && is_new && self.demands.extra_wait.is_zero() => {
                 return Some(Output::Refuse(Refusal::Shed(obstacle)));
             }
@@ -263,7 +264,7 @@ impl Request {
             return None;
         }
         let (now, is_starved) = (router.now(), router.query(|pool, _| pool.is_starved()));
-        if is_starved && !self.may_leave_starved(router) {
+        if self.sits_out_silence(router) || is_starved && !self.may_leave_starved(router) {
             self.stay(now);
             return None;
         }
@@ -278,7 +279,7 @@ impl Request {
             return None;
         }
         lead.is_doubted = true;
-        router.query(|pool, _| pool.suspect(now, slot));
+        suspect(slot, router);
         self.displace();
         // A pause cannot be told from a hang, and a worker that is decoding needs no time to go on.
         // But going back in vain adds to an unstreamed answer's one wait, or to a held stream's.
@@ -303,6 +304,15 @@ impl Request {
         }
         self.stay(now);
         None
+    }
+
+    /// While many workers are silent through no fault of theirs, no other is better than its own. But
+    /// the client of a router that is cut off is better off at another, unless its answer has begun.
+    pub(super) fn sits_out_silence(&self, router: &mut impl Surroundings) -> bool {
+        let sight = router.query(|_, query| query.leases.sight(query.now));
+        sight.is_shaken()
+            && (self.deadline() - router.now()).as_secs_f32() > crate::knob("MOVE", 2.5)
+            && (self.head.is_some() || !sight.is_cut_off())
     }
 
     /// In a starved fleet, moves share the races' budget. But a worker may freeze there too, so a
@@ -332,6 +342,15 @@ impl Request {
                 && 2.0 * (it.estimate.wait() + it.estimate.copy.seconds) < wait.as_secs_f32()
         });
     }
+}
+
+/// Has others avoid a worker at which a job fell silent, if that says anything about the worker.
+pub(super) fn suspect(slot: Slot, router: &mut impl Surroundings) {
+    router.query(|pool, query| {
+        if !query.leases.sight(query.now).is_shaken() {
+            pool.suspect(query.now, slot);
+        }
+    });
 }
 
 pub(super) fn is_in_reach(router: &mut impl Surroundings) -> bool {

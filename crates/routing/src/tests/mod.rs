@@ -1,6 +1,7 @@
 //! The pool under threads. The simulator tests its decisions.
 
 mod attempts;
+mod credit;
 mod driver;
 mod engine;
 mod hedging;

@@ -12,7 +12,7 @@ pub(super) const SECOND: Duration = Duration::from_secs(1);
 pub(super) struct Router {
     pub now: Time,
     pub pool: Pool,
-    index: Index,
+    pub index: Index,
     pub leases: Leases,
     pub keys: Vec<BlockKey>,
     /// Those that answer probes.
