@@ -10,7 +10,7 @@ use super::score::{JOINING_S, decoding_s, level_engines, reading_s};
 use super::sessions::Part;
 use super::sides::Scope;
 use super::survey::Survey;
-use super::{Candidate, Common, Pool, Query, Route};
+use super::{Candidate, Common, LAST_RESORT, Pool, Query, Route};
 use crate::admission::{Cost, Network, Ticket};
 use quillpath_core::DEADLINE;
 use quillpath_core::names::Needs;
@@ -230,6 +230,16 @@ impl Pool {
         let Some(route) = choice.commit(&best) else {
             return self.route(query, search, ticket, is_wanted);
         };
+        if lacking >= SHORT_TOKENS {
+            let s = &choice.survey;
+            let h = s.holders.first().copied();
+            let hc = h.and_then(|h| choice.weigh(vec![h]).pop());
+            let line = format!("TR t={:.1} n={} fast={} peer={} store={} comp={} held={} peer_to={} left={:.1} blind={} placed={} choosy={} first={} pri={:?} score={:.2} share={:.2} hscore={:.2} hshare={:.2} hwait={:.2} hsus={} hroom={} spenalty={:.2}\n",
+                std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() % 1000.0, query.tokens, best.tokens.fast, best.tokens.peer, best.tokens.store, best.tokens.computed, h.map_or(0, |h| h.1 * 16), s.peer_to * 16, search.left.as_secs_f32(),
+                query.leases.may_overlook(query.lookup, query.now), search.is_placed, search.is_choosy, search.is_first, search.standing.priority, best.score, best.share,
+                hc.map_or(-1.0, |h| h.score), hc.map_or(-1.0, |h| h.share), hc.map_or(-1.0, |h| h.estimate.wait()), hc.is_some_and(|h| h.is_suspect), hc.is_some_and(|h| h.estimate.has_room), { let st = self.common.lock().starvation; st.penalty_s(&best) });
+            _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+        }
         let ping = self.send(query.now, best.slot, ticket, &network, lacking);
         Ok(Route { ping, ..route })
     }
@@ -351,12 +361,13 @@ impl Choice<'_> {
     /// A hit is a fact, but a miss is one only if the lookup could see the fleet. A conversation that
     /// is placed blindly is copied or computed again, and that work costs yet more credit.
     fn awaits_credit(&self, best: &Candidate) -> bool {
-        let Self { query, search, .. } = self;
+        let Self { pool, query, search, .. } = self;
         query.tokens as u32 - best.tokens.fast >= SHORT_TOKENS
             && !search.is_placed
             && search.standing.priority != Priority::Accepted
-            && search.left_s(&best.estimate) > super::LAST_RESORT.as_secs_f32()
             && query.leases.may_overlook(query.lookup, query.now)
+            && (search.left_s(&best.estimate) > LAST_RESORT.as_secs_f32()
+                || !pool.common.lock().guesses.take(query.now))
     }
 
     /// Adds to engines' scores what the choice means for the requests that will follow this one.
@@ -558,7 +569,8 @@ impl Choice<'_> {
             takes_turns: search.is_streamed,
         };
         {
-            let Common { memory, claim, .. } = &mut *pool.common.lock();
+            let Common { memory, claim, guesses, .. } = &mut *pool.common.lock();
+            guesses.note_placed();
             memory.observe(paces.copy_s(0, tokens.store as usize));
             claim.placed(query.now, rank);
         }

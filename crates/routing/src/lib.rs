@@ -4,6 +4,7 @@ mod choice;
 mod claim;
 mod endpoints;
 mod errands;
+mod guesses;
 mod history;
 mod in_flight;
 mod memory;
@@ -43,6 +44,7 @@ pub use stalls::{MOST_AGEING, Stalls};
 
 use self::claim::OwnClaim;
 use self::endpoints::{Endpoint, Endpoints};
+use self::guesses::Guesses;
 use self::history::History;
 use self::in_flight::InFlight;
 use self::memory::MemoryShortage;
@@ -163,6 +165,7 @@ struct Common {
     memory: MemoryShortage,
     starvation: Starvation,
     retries: Retries,
+    guesses: Guesses,
     claim: OwnClaim,
 }
 
@@ -176,6 +179,7 @@ impl Pool {
             memory: MemoryShortage::default(),
             starvation: Starvation::default(),
             retries: Retries::default(),
+            guesses: Guesses::default(),
             claim: OwnClaim::default(),
         });
         Self {
