@@ -1,6 +1,7 @@
 """Whether a fleet with many routers starts, idles cheaply, and recovers from faults."""
 
 import argparse
+import hashlib
 import json
 import os
 import random
@@ -11,6 +12,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from typing import Any
 
@@ -25,6 +27,8 @@ STEADY_S, FAULTED_S = 20, 32
 # The wave needs a generator for each fifth of the conversations.
 FIFTHS = 5
 FROZEN = 0.08
+# Credit must end within five seconds, and stay away.
+WATCHED_S = 8
 
 
 def recovery_s(timelines: list[list[Figures]], since: int) -> int | None:
@@ -151,6 +155,34 @@ class Trials:
         time.sleep(10)
         return gauge.read()
 
+    def credit(self) -> Figures:
+        """Freezes a prompt's worker, and finds the last moment at which any router credits it."""
+        prompt, key = random.choices(range(1, 30_000), k=512), "sk-links"
+        body, routers = {"model": "stand-in", "prompt": prompt}, self.fleet.routers
+        url, bearer = f"{routers[0].url}/v1/completions", {"authorization": f"Bearer {key}"}
+        worker = self.fleet[cluster.request(url, body, bearer).headers["x-quillpath-worker"]]
+        tenant = hashlib.sha256(key.encode()).hexdigest()[:16]
+
+        def credits(router: cluster.Node) -> bool:
+            return any(it["node"] == worker.name for it in router.holders(tenant, prompt))
+
+        def last_credit(router: cluster.Node) -> float:
+            last = frozen
+            while time.monotonic() < frozen + WATCHED_S:
+                asked = time.monotonic()
+                last = asked if credits(router) else last
+                time.sleep(0.1)
+            return last - frozen
+
+        cluster.eventually(lambda: all(map(credits, routers)), "every router's credit")
+        os.kill(worker.pid, signal.SIGSTOP)
+        frozen = time.monotonic()
+        try:
+            with ThreadPoolExecutor(len(routers)) as threads:
+                return {"stalest_s": round(max(threads.map(last_credit, routers)), 1)}
+        finally:
+            os.kill(worker.pid, signal.SIGCONT)
+
     def load(self) -> Figures:
         return self.step(self.args.rate)
 
@@ -250,6 +282,7 @@ def has_ended(pid: int) -> bool:
 
 ROWS = {
     "idle": Trials.idle,
+    "credit": Trials.credit,
     "load": Trials.load,
     "stall": Trials.stall,
     "freeze-one": Trials.freeze_one,
@@ -314,7 +347,7 @@ def main() -> None:
             note("start", gauge.read() | {"ready": True})
             trials = Trials(fleet, args, exits)
             for row in args.rows:
-                if row != "idle" and "warm-up" not in rows:
+                if row not in ("idle", "credit") and "warm-up" not in rows:
                     note("warm-up", trials.warm_up())
                 note(row, ROWS[row](trials))
     print(json.dumps(rows, separators=(",", ":")))
