@@ -2,7 +2,7 @@
 //!
 //! A failure names its seed. To replay one, pass that seed to [`run`].
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,10 @@ const PROMISE: Duration = Duration::from_secs(5);
 
 const fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
+}
+
+fn defaults<T: Default>(count: usize) -> Vec<T> {
+    std::iter::repeat_with(T::default).take(count).collect()
 }
 
 /// One direction of a connection.
@@ -88,7 +92,7 @@ struct Node {
     name: Incarnation,
     cache: Cache,
     reporter: Reporter<usize, Outbox>,
-    wires: [Wire; ROUTERS],
+    wires: Vec<Wire>,
     is_idle: bool,
     paused_until: Duration,
     last_held: [[Option<Duration>; PROMPT_BLOCKS]; PROMPTS],
@@ -138,8 +142,8 @@ struct Router {
     intake: Intake,
     paths: Paths,
     relay: Relay,
-    sessions: [Session; NODES],
-    trunks: [Option<TrunkId>; ROUTERS],
+    sessions: Vec<Session>,
+    trunks: Vec<Option<TrunkId>>,
     origin: Time,
     speed: f32,
     next_beat: Time,
@@ -147,7 +151,7 @@ struct Router {
 }
 
 impl Router {
-    fn new(now: Duration, rng: &mut Rng) -> Self {
+    fn new(now: Duration, (nodes, routers): (usize, usize), rng: &mut Rng) -> Self {
         let (index, leases) = (Arc::new(Index::new(usize::MAX)), Arc::<Leases>::default());
         let mut paths = Paths::default();
         paths.is_large = true;
@@ -158,8 +162,8 @@ impl Router {
             leases,
             paths,
             relay: Relay::default(),
-            sessions: Default::default(),
-            trunks: [None; ROUTERS],
+            sessions: defaults(nodes),
+            trunks: defaults(routers),
             origin: Time::from_nanos(rng.u64(1 << 40..1 << 60)),
             speed: 0.98 + 0.04 * rng.f32(),
             next_beat: Time::ZERO,
@@ -214,38 +218,47 @@ struct Fleet {
     now: Duration,
     prompts: Vec<Vec<BlockKey>>,
     nodes: Vec<Node>,
+    places: HashMap<Incarnation, usize>,
     routers: Vec<Router>,
     /// By the router that dialled, and then by the relay.
-    trunks: [[Wire; ROUTERS]; ROUTERS],
+    trunks: Vec<Vec<Wire>>,
     stalest: Duration,
 }
 
 impl Fleet {
     /// One that has settled.
     fn new(seed: u64) -> Self {
+        let mut fleet = Self::start(seed, (NODES, ROUTERS));
+        fleet.run_for(secs(5));
+        fleet
+    }
+
+    fn start(seed: u64, size @ (nodes, routers): (usize, usize)) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let nodes = (0..NODES).map(|_| Incarnation(rng.u64(..))).map(|name| Node {
+        let nodes = (0..nodes).map(|_| Incarnation(rng.u64(..))).map(|name| Node {
             name,
             cache: Cache::default(),
             reporter: Reporter::new(name),
-            wires: Default::default(),
+            wires: defaults(routers),
             is_idle: false,
             paused_until: Duration::ZERO,
             last_held: Default::default(),
         });
-        let nodes = nodes.collect();
-        let routers = (0..ROUTERS).map(|_| Router::new(Duration::ZERO, &mut rng)).collect();
-        let (now, trunks, stalest) = Default::default();
+        let nodes = Vec::from_iter(nodes);
+        let places = nodes.iter().map(|it| it.name).zip(0..).collect();
+        let trunks = (0..routers).map(|_| defaults(routers)).collect();
+        let routers = (0..routers).map(|_| Router::new(Duration::ZERO, size, &mut rng)).collect();
+        let (now, stalest) = Default::default();
         let prompts = (0..PROMPTS).map(keys).collect();
-        let mut fleet = Self { rng, now, prompts, nodes, routers, trunks, stalest };
-        (0..ROUTERS).for_each(|router| fleet.restart(router, Duration::ZERO));
-        fleet.run_for(secs(5));
+        let mut fleet = Self { rng, now, prompts, nodes, places, routers, trunks, stalest };
+        (0..size.1).for_each(|router| fleet.restart(router, Duration::ZERO));
         fleet
     }
 
     /// Its links close now, and it runs again after the `pause`.
     fn restart(&mut self, own: usize, pause: Duration) {
-        let new = Router::new(self.now + pause, &mut self.rng);
+        let size = (self.nodes.len(), self.routers.len());
+        let new = Router::new(self.now + pause, size, &mut self.rng);
         let old = std::mem::replace(&mut self.routers[own], new);
         let router = &mut self.routers[own];
         for (at, node) in self.nodes.iter_mut().enumerate() {
@@ -254,7 +267,7 @@ impl Fleet {
             router.intake.join(Slot(at as u32), node.name);
             router.paths.join(node.name, Slot(at as u32));
         }
-        for other in 0..ROUTERS {
+        for other in 0..self.routers.len() {
             self.routers[other].relay.forget(old.name);
             self.reset_trunk(own, other);
             self.reset_trunk(other, own);
@@ -271,8 +284,7 @@ impl Fleet {
 
     fn step_router(&mut self, own: usize) {
         let now = self.now;
-        let peers: [_; ROUTERS] =
-            std::array::from_fn(|it| (self.routers[it].name, self.routers[it].paused_until <= now));
+        let peers = Vec::from_iter(self.routers.iter().map(|it| (it.name, it.paused_until <= now)));
         let router = &mut self.routers[own];
         let clock = router.clock(now);
         let is_beat = clock >= router.next_beat;
@@ -317,7 +329,7 @@ impl Fleet {
             router.sessions.iter_mut().filter(|it| it.is_resting).for_each(|it| it.due = clock);
         }
         for (name, readings) in if is_beat { router.relay.probes() } else { Vec::new() } {
-            let node = self.nodes.iter_mut().find(|it| it.name == name).unwrap();
+            let node = &mut self.nodes[self.places[&name]];
             node.wires[own].down.send(FromRouter::Probes(readings), now);
         }
         for (slot, repair) in router.intake.repairs(Duration::ZERO, clock) {
@@ -336,7 +348,7 @@ impl Fleet {
         for node in self.nodes.iter_mut().filter(|it| it.paused_until <= now) {
             node.step(now, &mut self.rng);
         }
-        for router in 0..ROUTERS {
+        for router in 0..self.routers.len() {
             // Routing looks before the router has read a thing, as it may when it wakes from a pause.
             for (node, credit) in self.nodes.iter().zip(self.credit(router)) {
                 for (last_held, blocks) in node.last_held.iter().zip(credit).filter(|it| it.1 > 0) {
@@ -354,11 +366,11 @@ impl Fleet {
         (0..time.div_duration_f32(STEP) as u32).for_each(|_| self.step());
     }
 
-    fn credit(&self, router: usize) -> [[usize; PROMPTS]; NODES] {
-        let mut credit = [[0; PROMPTS]; NODES];
+    fn credit(&self, router: usize) -> Vec<[usize; PROMPTS]> {
+        let mut credit = vec![[0; PROMPTS]; self.nodes.len()];
         for (prompt, keys) in self.prompts.iter().enumerate() {
             let usable = |slot: Slot| self.is_credited(router, slot.0 as usize);
-            for (slot, blocks) in self.routers[router].index.lookup(keys).deepest(NODES, 0, usable)
+            for (slot, blocks) in self.routers[router].index.lookup(keys).deepest(usize::MAX, 0, usable)
             {
                 credit[slot.0 as usize][prompt] = blocks as usize;
             }
@@ -373,20 +385,21 @@ impl Fleet {
 
     /// For each node, the routers with which it exchanges anything in the next two seconds.
     fn links_in_use(&mut self) -> Vec<Vec<usize>> {
-        let counts = |it: &Node| it.wires.each_ref().map(|wire| wire.up.count + wire.down.count);
+        let counts = |it: &Node| Vec::from_iter(it.wires.iter().map(|it| it.up.count + it.down.count));
         let before = Vec::from_iter(self.nodes.iter().map(counts));
         self.run_for(secs(2));
-        let used = |(node, before): (_, [_; ROUTERS])| {
-            (0..ROUTERS).filter(|&it| counts(node)[it] != before[it]).collect()
+        let used = |(node, before): (_, Vec<_>)| {
+            let after = counts(node);
+            (0..after.len()).filter(|&it| after[it] != before[it]).collect()
         };
         self.nodes.iter().zip(before).map(used).collect()
     }
 
     fn strike(&mut self) {
-        let rng = &mut self.rng;
+        let (rng, nodes, routers) = (&mut self.rng, self.nodes.len(), self.routers.len());
         let long = Duration::from_millis(rng.u64(..8000));
-        let (until, router, relay) = (self.now + long, rng.usize(..ROUTERS), rng.usize(..ROUTERS));
-        let node = &mut self.nodes[rng.usize(..NODES)];
+        let (until, router, relay) = (self.now + long, rng.usize(..routers), rng.usize(..routers));
+        let node = &mut self.nodes[rng.usize(..nodes)];
         let wire =
             if rng.bool() { &mut node.wires[router] } else { &mut self.trunks[router][relay] };
         match rng.u8(..12) {
@@ -433,6 +446,63 @@ fn credit_is_never_five_seconds_stale_and_each_worker_ends_with_one_relay_under_
     let stalest = (0..250).map(run).max().unwrap();
     println!("the stalest credit was {stalest:?}");
     assert!(stalest > LEASE - PROBE_INTERVAL, "no schedule tested a lease to its end");
+}
+
+/// Starts a fleet, lets it idle, and then freezes some workers and a router while others evict.
+fn starts_idles_and_keeps_the_five_seconds(size @ (nodes, routers): (usize, usize)) {
+    let mut fleet = Fleet::start(1, size);
+    for node in &mut fleet.nodes {
+        node.is_idle = true;
+        node.cache.set(fleet.rng.usize(..PROMPTS), PROMPT_BLOCKS);
+    }
+    let is_exact = |fleet: &Fleet| {
+        let held = Vec::from_iter(fleet.nodes.iter().map(|node| node.cache.held));
+        (0..routers).all(|it| fleet.credit(it) == held)
+    };
+    while !is_exact(&fleet) {
+        assert!(fleet.now < secs(60), "it did not start");
+        fleet.run_for(secs(1));
+    }
+    println!("all credited after {:?}", fleet.now);
+
+    fleet.run_for(secs(3));
+    let messages = |fleet: &Fleet| -> usize {
+        let wires = fleet.nodes.iter().map(|it| &it.wires).chain(&fleet.trunks).flatten();
+        wires.map(|it| it.up.count + it.down.count).sum()
+    };
+    let before = messages(&fleet);
+    fleet.run_for(secs(3));
+    let each_second = (messages(&fleet) - before) / 3;
+    println!("{each_second} messages a second while idle");
+    // Probing every pair would take 2.7 for each.
+    assert!(each_second < nodes * routers, "{each_second}");
+
+    let until = fleet.now + secs(6);
+    fleet.routers[0].paused_until = until;
+    for (at, node) in fleet.nodes.iter_mut().enumerate() {
+        match at % 12 {
+            0 => node.paused_until = until,
+            1 => node.wires[at % routers].stall(until),
+            _ => {}
+        }
+        node.is_idle = at % 12 > 2;
+    }
+    fleet.run_for(secs(6));
+    fleet.nodes.iter_mut().for_each(|node| node.is_idle = true);
+    fleet.run_for(secs(3));
+    println!("the stalest credit was {:?}", fleet.stalest);
+    assert!(fleet.stalest < PROMISE && is_exact(&fleet));
+}
+
+#[test]
+fn a_fleet_of_a_hundred_starts_idles_and_keeps_the_five_seconds() {
+    starts_idles_and_keeps_the_five_seconds((100, 12));
+}
+
+#[test]
+#[ignore = "it takes minutes and gigabytes"]
+fn a_fleet_of_ten_thousand_starts_idles_and_keeps_the_five_seconds() {
+    starts_idles_and_keeps_the_five_seconds((10_000, 48));
 }
 
 /// The `fault` is given the first node's relay, another router, and the time at which to end. The
