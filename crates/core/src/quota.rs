@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::wire::{Incarnation, Traffic};
+use crate::wire::Incarnation;
 
 /// Usage counts until a whole minute after the end of its second. A token bucket of the same size
 /// would let twice the limit through in a minute that follows a quiet one.
@@ -209,8 +209,6 @@ pub enum Call {
     Informed(Time),
     /// Asks for a [`Reply::Receipt`], which shows that all earlier calls have been handled.
     Receipt(RequestId),
-    /// By the models' names. It is for the router's door, and has no part in limits.
-    Traffic(Vec<(String, Traffic)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -279,7 +277,7 @@ impl Arbiter {
                 self.routers.entry(from).or_default().tenants.extend(own.tenants);
             }
             Call::Replica(replica) => self.take_in(now, replica),
-            Call::Informed(_) | Call::Receipt(_) | Call::Traffic(_) => {}
+            Call::Informed(_) | Call::Receipt(_) => {}
             Call::Change(tenant, version, change) => {
                 let usage = self.usage(from, tenant);
                 (usage.version, usage.is_second_hand) = (version, false);

@@ -25,6 +25,7 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Inputs taken between looks at the repairs.
 const ROUND: usize = 64;
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub enum Input {
     Joined(Incarnation, Sender<FromRouter>),
@@ -73,11 +74,11 @@ impl Queue {
         self.bytes.load(Ordering::Relaxed)
     }
 
-    /// Moves the next inputs into `round`, waiting a short while if there are none.
-    fn take(&self, round: &mut Vec<Queued>) {
+    /// Moves the next inputs into `round`, waiting a while if there are none.
+    fn take(&self, round: &mut Vec<Queued>, patience: Duration) {
         let mut inputs = self.inputs.lock();
         if inputs.is_empty() {
-            self.pushed.wait_for(&mut inputs, SUMMARY_INTERVAL);
+            self.pushed.wait_for(&mut inputs, patience);
         }
         let count = inputs.len().min(ROUND);
         round.extend(inputs.drain(..count));
@@ -141,13 +142,15 @@ struct Indexer {
 
 impl Indexer {
     fn run(mut self, directory: Weak<Directory>, queue: usize) {
-        let (mut round, mut summarised) = (Vec::new(), Time::ZERO);
+        let (mut round, mut summarised, mut has_news) = (Vec::new(), Time::ZERO, false);
         while let Some(directory) = directory.upgrade() {
             let queue = &directory.queues[queue];
             if queue.inputs.lock().is_empty() {
                 directory.pace.long_nap();
             }
-            queue.take(&mut round);
+            let is_busy = has_news || !self.intake.is_calm();
+            queue.take(&mut round, if is_busy { SUMMARY_INTERVAL } else { LONGEST_WAIT });
+            has_news |= !round.is_empty();
             for queued in round.drain(..) {
                 queue.bytes.fetch_sub(queued.bytes, Ordering::Relaxed);
                 self.take(queued, &directory);
@@ -159,7 +162,7 @@ impl Indexer {
                 let _ = self.senders[&slot].send(&FromRouter::Repair(repair));
             }
             if now - summarised >= SUMMARY_INTERVAL {
-                summarised = now;
+                (summarised, has_news) = (now, false);
                 *queue.summary.lock() = self.summarise(now);
             }
         }

@@ -17,6 +17,7 @@ mod members;
 mod membership;
 mod metrics;
 mod names;
+mod notices;
 mod pace;
 mod partitions;
 mod peers;
@@ -37,7 +38,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -73,7 +73,6 @@ use quillpath_node::clock;
 use quillpath_node::ledger::SharedLedger;
 use quillpath_node::link::{Closed, InLine, Network, Sender};
 
-const UNREAD_SUMMARIES: usize = 2048;
 const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
@@ -230,8 +229,7 @@ pub struct Directory {
     cells: OnceLock<Arc<dyn OtherCells>>,
     members: Mutex<Members>,
     hearing: Hearing,
-    /// What other routers have sent for operators, and has yet to be read.
-    summaries: Mutex<Vec<Bytes>>,
+    heard: Mutex<notices::Heard>,
     queues: [Queue; QUEUES],
     stores_joined: AtomicUsize,
     trunks: Trunks,
@@ -266,7 +264,7 @@ impl Directory {
             informant: OnceLock::new(),
             purging: OnceLock::new(),
             cells: OnceLock::new(),
-            summaries: Mutex::default(),
+            heard: Mutex::default(),
             queues: Default::default(),
             stores_joined: Default::default(),
             trunks: Trunks::default(),
@@ -335,6 +333,7 @@ impl Directory {
             }
             drop(members);
             self.trunks.paths.lock().is_large = is_large;
+            self.trunks.post(FromRouter::Fingerprint(self.ledger.fingerprinted().1));
             self.review_partitions(has_indexed, now);
         }
     }
@@ -392,17 +391,6 @@ impl Directory {
 
     pub fn take_departures(&self) -> Vec<Departure> {
         std::mem::take(&mut self.members.lock().departures)
-    }
-
-    fn keep_summary(&self, summary: Bytes) {
-        let mut unread = self.summaries.lock();
-        if unread.len() < UNREAD_SUMMARIES {
-            unread.push(summary);
-        }
-    }
-
-    pub fn take_summaries(&self) -> Vec<Bytes> {
-        std::mem::take(&mut self.summaries.lock())
     }
 
     pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {

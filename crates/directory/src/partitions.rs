@@ -9,23 +9,18 @@ use quillpath_core::wire::{Holdings, Slot};
 use quillpath_core::{BlockKey, Time};
 use quillpath_index::partition::Openings;
 use quillpath_index::stream::Scopes;
-use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval};
 
+use super::Directory;
 use super::peers::ENGINE_LEASE_LEFT;
-use super::{CHORE_INTERVAL, Directory};
 use quillpath_node::clock;
 use quillpath_node::link::{Receiver, Sender};
-
-/// Peers are told of this router's coverage when it changes, and after so many ticks.
-const REPEAT_TICKS: u32 = 4;
 
 #[derive(Default)]
 pub struct Followed {
     /// Held while a worker is told, so that it hears of changes in order.
     scopes: Mutex<(Scopes, Option<Partitions>)>,
     nodes: RwLock<Nodes>,
-    coverage: watch::Sender<Coverage>,
+    coverage: RwLock<Coverage>,
     openings: Mutex<Openings>,
 }
 
@@ -80,7 +75,7 @@ impl Followed {
     }
 
     pub fn coverage(&self) -> Coverage {
-        *self.coverage.borrow()
+        *self.coverage.read()
     }
 
     pub fn covers(&self, keys: &[BlockKey]) -> bool {
@@ -107,7 +102,10 @@ impl Directory {
         *wanted = self.peers.tick(coverage);
         let new = wanted.unwrap_or(Partitions::ALL);
         coverage.partitions = coverage.partitions & new;
-        followed.coverage.send_if_modified(|old| std::mem::replace(old, coverage) != coverage);
+        *followed.coverage.write() = coverage;
+        if wanted.is_some() {
+            self.trunks.post_promptly(FromRouter::Coverage(coverage));
+        }
         let nodes = followed.nodes.read();
         for slot in scopes.changes(new, leases, now) {
             let (_, sender) = &nodes.by_slot[&slot];
@@ -120,19 +118,8 @@ impl Directory {
         &self,
         (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
     ) {
-        let mut coverage = self.followed.coverage.subscribe();
-        let mut repeats = interval(CHORE_INTERVAL * REPEAT_TICKS);
-        repeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            let message = tokio::select! {
-                _ = repeats.tick() => FromRouter::Coverage(*coverage.borrow()),
-                _ = coverage.changed() => FromRouter::Coverage(*coverage.borrow()),
-                message = receiver.recv() => match message {
-                    Some(ToRouter::Question(question)) => FromRouter::Answer(self.answer(&question)),
-                    _ => return,
-                },
-            };
-            let _ = sender.send(&message);
+        while let Some(ToRouter::Question(question)) = receiver.recv().await {
+            _ = sender.send(&FromRouter::Answer(self.answer(&question)));
         }
     }
 

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Directory;
 use quillpath_node::clock;
-use quillpath_node::link::{Network, STALL_LIMIT, Sender};
+use quillpath_node::link::{Network, Sender};
 
 /// Twice the holders that routing weighs, since it also looks up workers that it samples.
 const ROUTING_HOLDERS: u32 = 16;
@@ -90,22 +90,31 @@ impl Peers {
         }
     }
 
+    /// A peer's coverage counts only while it can be asked.
+    pub fn heard(&self, peer: &Arc<str>, coverage: Coverage) {
+        if let Some(Some(_line)) = self.lines.lock().get(peer) {
+            self.ownership.wait().lock().heard(peer, coverage);
+        }
+    }
+
+    /// A link for questions is silent while there are none, so it goes when the peer's trunk does.
+    pub fn lose(&self, peer: &str) {
+        if let Some(Some(line)) = self.lines.lock().get(peer) {
+            line.lock().0.close();
+        }
+    }
+
     async fn keep_link(self: Arc<Self>, network: Network, address: Arc<str>) {
         let ownership = self.ownership.wait();
         if let Ok((sender, mut receiver)) = network.dial(&address).await {
             let _ = sender.send(&ToRouter::Questions);
             let line = Arc::new(Mutex::new((sender.clone(), VecDeque::new())));
             self.lines.lock().insert(address.clone(), Some(line.clone()));
-            loop {
-                match timeout(STALL_LIMIT, receiver.recv()).await {
-                    Ok(Some(FromRouter::Coverage(its))) => ownership.lock().heard(&address, its),
-                    Ok(Some(FromRouter::Answer(answer))) => {
-                        let asker = line.lock().1.pop_front();
-                        asker.map(|asker| asker.send(answer));
-                    }
-                    _ => break,
-                }
+            while let Some(FromRouter::Answer(answer)) = receiver.recv().await {
+                let asker = line.lock().1.pop_front();
+                asker.map(|asker| asker.send(answer));
             }
+            self.lines.lock().insert(address.clone(), None);
             sender.close();
             ownership.lock().lost(&address);
             line.lock().1.clear();

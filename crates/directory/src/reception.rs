@@ -23,7 +23,7 @@ use super::members::Node;
 use super::session::{Session, last_probe};
 use super::{Directory, LinkEnd, Watcher, WorkerLink, pace};
 use quillpath_node::clock;
-use quillpath_node::link::{Network, PATIENCE, Peer, Receiver, STALL_LIMIT, Sender, Urgency};
+use quillpath_node::link::{Network, PATIENCE, Peer, Receiver, Sender, Urgency};
 
 /// Parts of one snapshot that may wait to be applied. A store's parts take far longer.
 const QUEUED_WORKER_PARTS: usize = 48;
@@ -110,14 +110,6 @@ impl Reception {
             Ok(Some(ToRouter::Inquiry(it))) => self.directory.answer_inquiry(it, link.0).await,
             Ok(Some(ToRouter::Leftovers)) => self.directory.answer_leftovers(link.0).await,
             Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
-            Ok(Some(ToRouter::Summary(mut summary))) => loop {
-                self.directory.keep_summary(summary);
-                let Ok(Some(ToRouter::Summary(next))) = timeout(STALL_LIMIT, link.1.recv()).await
-                else {
-                    break;
-                };
-                summary = next;
-            },
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
                 let _ = link.0.send(&FromRouter::Met { address: self.network.advertised() });

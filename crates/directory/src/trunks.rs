@@ -1,6 +1,7 @@
-//! The *trunks* between routers, which carry clock readings one way and workers' reports the other.
+//! The *trunks* between routers, which carry clock readings one way, and workers' reports and
+//! [notices](super::notices) the other.
 //!
-//! Each router dials every router, itself included, so that it can be its own relay like any other.
+//! Each router dials every other. In a large fleet it dials itself too, and so is a relay like the rest.
 //! All keep one beat, by the wall clock. That only saves wake-ups: nothing needs their clocks to agree.
 
 use std::sync::Arc;
@@ -8,12 +9,14 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::Time;
 use quillpath_core::wire::{Bundle, FromRouter, Incarnation, Parcel, ToRouter};
 use quillpath_index::stream::{BEATS, Delivery, PROBE_INTERVAL, Paths, Relay, TrunkId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::courier::Courier;
+use super::notices::Board;
 use super::reception::Link;
 use super::{Directory, pace};
 use quillpath_node::clock;
@@ -25,6 +28,7 @@ const BEAT: Duration = PROBE_INTERVAL.checked_div(BEATS).unwrap();
 const TICK: Duration = Duration::from_millis(25);
 /// A trunk is dialled again once it has been silent for so many beats.
 const CLOSING_BEATS: u32 = 40;
+const LISTING_INTERVAL: Duration = Duration::from_secs(2);
 /// A router that is this far behind is sent no parcels. It will find the gaps.
 const MOST_BEHIND_BYTES: usize = 16 << 20;
 
@@ -38,13 +42,20 @@ pub struct Trunks {
     /// Every address that has a task, and its trunk once that is open.
     dialled: Mutex<HashMap<Arc<str>, Option<Trunk>>>,
     relaying: Mutex<Relaying>,
-    has_parcels: Notify,
+    has_news: Notify,
 }
 
 #[derive(Default)]
 struct Relaying {
     relay: Relay,
-    subscribers: HashMap<Incarnation, Sender<FromRouter>>,
+    board: Board,
+    subscribers: HashMap<Incarnation, Subscriber>,
+}
+
+struct Subscriber {
+    sender: Sender<FromRouter>,
+    /// The edition of the board.
+    told: u64,
 }
 
 /// The latest time at which the wall clock, put forward by `lead`, was a multiple of `period`.
@@ -60,7 +71,25 @@ async fn next_beat(period: Duration, lead: Duration) {
 impl Trunks {
     pub fn pass_on(&self, node: Incarnation, bundle: Bundle) {
         self.relaying.lock().relay.pass_on(node, bundle);
-        self.has_parcels.notify_one();
+        self.has_news.notify_one();
+    }
+
+    /// The notice leaves by the next beat.
+    pub fn post(&self, notice: FromRouter) {
+        self.relaying.lock().board.post(notice);
+    }
+
+    /// It leaves at the next tick.
+    pub fn post_promptly(&self, notice: FromRouter) {
+        if self.relaying.lock().board.post(notice) {
+            self.has_news.notify_one();
+        }
+    }
+
+    /// Returns the trunks that were written to.
+    pub fn flush_now(&self) -> Vec<Sender<FromRouter>> {
+        self.flush(false);
+        self.relaying.lock().subscribers.values().map(|it| it.sender.clone()).collect()
     }
 
     pub fn relayed_for_others(&self) -> usize {
@@ -69,12 +98,15 @@ impl Trunks {
 
     /// At a beat every subscriber is sent something, so that it knows this router to be alive.
     fn flush(&self, is_beat: bool) {
-        let Relaying { relay, subscribers } = &mut *self.relaying.lock();
+        let Relaying { relay, board, subscribers } = &mut *self.relaying.lock();
         at_once(|| {
-            for (&router, sender) in &*subscribers {
+            for (&router, Subscriber { sender, told, .. }) in subscribers {
                 let parcels = relay.parcels(router);
-                if (is_beat || !parcels.is_empty()) && sender.backlog() < MOST_BEHIND_BYTES {
-                    _ = sender.send(&FromRouter::Parcels(parcels));
+                if sender.backlog() < MOST_BEHIND_BYTES {
+                    board.tell(sender, told);
+                    if is_beat || !parcels.is_empty() {
+                        _ = sender.send(&FromRouter::Parcels(parcels));
+                    }
                 }
             }
         });
@@ -98,7 +130,7 @@ impl Directory {
         };
         let ticks = async {
             loop {
-                trunks.has_parcels.notified().await;
+                trunks.has_news.notified().await;
                 next_beat(TICK, Duration::ZERO).await;
                 trunks.flush(false);
             }
@@ -107,10 +139,10 @@ impl Directory {
     }
 
     fn dial_trunks(self: &Arc<Self>, network: &Network, courier: &Arc<Courier>) {
-        if !self.trunks.paths.lock().is_large {
-            return;
-        }
-        for address in self.routers() {
+        let is_large = self.trunks.paths.lock().is_large;
+        for address in
+            self.routers().into_iter().filter(|it| is_large || *it != network.advertised())
+        {
             self.trunks.dialled.lock().entry(address.clone()).or_insert_with(|| {
                 tokio::spawn(self.clone().subscribe(network.clone(), address, courier.clone()));
                 None
@@ -144,13 +176,21 @@ impl Directory {
 
     async fn subscribe(self: Arc<Self>, network: Network, address: Arc<str>, to: Arc<Courier>) {
         let trunks = &self.trunks;
-        if let Some((trunk, sender, mut receiver)) = self.open_trunk(&network, &address).await {
+        if let Some((trunk, relay, (sender, mut receiver))) =
+            self.open_trunk(&network, &address).await
+        {
             trunks.dialled.lock().insert(address.clone(), Some((trunk, sender)));
-            while let Some(FromRouter::Parcels(parcels)) = receiver.recv().await {
-                self.deliver(trunk, parcels, &to);
-                pace::give_way();
+            while let Some(message) = receiver.recv().await {
+                if relay != self.incarnation {
+                    self.hear(&address, &message);
+                }
+                if let FromRouter::Parcels(parcels) = message {
+                    self.deliver(trunk, parcels, &to);
+                    pace::give_way();
+                }
             }
             trunks.paths.lock().close(trunk);
+            self.lose(&address);
         }
         trunks.dialled.lock().remove(&address);
     }
@@ -159,14 +199,14 @@ impl Directory {
         &self,
         network: &Network,
         address: &str,
-    ) -> Option<(TrunkId, Sender<ToRouter>, Receiver<FromRouter>)> {
+    ) -> Option<(TrunkId, Incarnation, (Sender<ToRouter>, Receiver<FromRouter>))> {
         let (sender, mut receiver) = network.dial_with(address, Urgency::Trunk).await.ok()?;
         let FromRouter::Relay(relay) = timeout(STALL_LIMIT, receiver.recv()).await.ok()?? else {
             return None;
         };
         let trunk = self.trunks.paths.lock().open(relay)?;
-        _ = sender.send(&ToRouter::Subscribe(self.incarnation));
-        Some((trunk, sender, receiver))
+        _ = sender.send(&ToRouter::Subscribe(self.incarnation, network.advertised()));
+        Some((trunk, relay, (sender, receiver)))
     }
 
     /// The lock keeps a worker from leaving meanwhile.
@@ -184,22 +224,33 @@ impl Directory {
     /// Serves another router's trunk to its end.
     pub(super) async fn relay_for(self: Arc<Self>, (sender, mut receiver): Link) {
         _ = sender.send(&FromRouter::Relay(self.incarnation));
-        let Ok(Some(ToRouter::Subscribe(router))) = timeout(STALL_LIMIT, receiver.recv()).await
+        let Ok(Some(ToRouter::Subscribe(router, address))) =
+            timeout(STALL_LIMIT, receiver.recv()).await
         else {
             return;
         };
         let relaying = &self.trunks.relaying;
         {
-            let Relaying { relay, subscribers } = &mut *relaying.lock();
-            subscribers.insert(router, sender.clone()).inspect(|old| old.close());
+            let Relaying { relay, subscribers, .. } = &mut *relaying.lock();
+            let new = Subscriber { sender: sender.clone(), told: 0 };
+            subscribers.insert(router, new).inspect(|old| old.sender.close());
             relay.forget(router);
         }
+        self.trunks.has_news.notify_one();
+        let mut listed = Time::ZERO;
         while let Ok(Some(ToRouter::Reading(reading))) = timeout(STALL_LIMIT, receiver.recv()).await
         {
             relaying.lock().relay.hear(router, reading);
+            // A router stays listed while it speaks, even if there is no node to vouch for it.
+            if clock::now() - listed >= LISTING_INTERVAL {
+                listed = clock::now();
+                self.members.lock().vouch(vec![address.clone()], listed);
+            }
         }
         sender.close();
-        let Relaying { relay, subscribers } = &mut *relaying.lock();
-        subscribers.extract_if(|_, it| it.is_closed()).for_each(|(router, _)| relay.forget(router));
+        let Relaying { relay, subscribers, .. } = &mut *relaying.lock();
+        subscribers
+            .extract_if(|_, it| it.sender.is_closed())
+            .for_each(|(router, _)| relay.forget(router));
     }
 }

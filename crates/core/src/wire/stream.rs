@@ -288,8 +288,6 @@ pub enum ToRouter {
     Pong(Time),
     /// On a job link: the node is stopping on purpose.
     Leaving,
-    /// Another router's figures for operators, as JSON, on a link that carries nothing else.
-    Summary(Bytes),
     /// The first message on a link that carries only another router's questions.
     Questions,
     Question(Question),
@@ -316,8 +314,8 @@ pub enum ToRouter {
     LacksDisk(bool),
     /// From a worker, for the routers that this one has named in [`FromRouter::Probes`].
     Bundle(Bundle),
-    /// From another router, on a trunk. It then sends only readings.
-    Subscribe(Incarnation),
+    /// From another router, with its address, on a trunk. It then sends only readings.
+    Subscribe(Incarnation, Arc<str>),
     Reading(Reading),
 }
 
@@ -357,7 +355,7 @@ pub enum FromRouter {
     Ping(Time),
     /// The partitions to report from now on. The change arrives as events, before any later echo.
     Follow(Partitions),
-    /// What the router can be asked about. It is sent several times a second.
+    /// On a trunk: what the router can be asked about.
     Coverage(Coverage),
     Answer(Answer),
     /// To a router that joins this one.
@@ -400,7 +398,14 @@ pub enum FromRouter {
     /// A last probe. After its echo the worker reports through its relay, until this router probes it
     /// or asks for anything.
     Hush(Time),
-    /// The first message on a trunk. All others are parcels.
+    /// The first message on a trunk.
     Relay(Incarnation),
+    /// On a trunk. One comes at every beat, even if it is empty.
     Parcels(Vec<Parcel>),
+    /// On a trunk: the router's requests, by the models' names.
+    Traffic(Vec<(String, super::Traffic)>),
+    /// On a trunk: its figures for operators, as JSON.
+    Summary(Bytes),
+    /// On a trunk: that of its ledger, once it has caught up.
+    Fingerprint(Fingerprint),
 }

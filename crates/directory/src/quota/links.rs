@@ -7,14 +7,15 @@ use foldhash::HashMap;
 use quillpath_core::Time;
 use quillpath_core::quota::{Call, Replica, Reply};
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Caller, FAR_INFORMING_TIME, INFORMING_TIME, LinkId, Peer, Quotas, SILENCE, State};
+use crate::trunks::last_beat;
 use quillpath_node::clock;
 use quillpath_node::link::{Network, Receiver, Sender};
 
-/// How often a router looks for peers and greets them.
+/// How often a router looks for peers and greets them. All greet at once, to share their wake-ups.
 const TICK: Duration = Duration::from_millis(250);
 
 impl Quotas {
@@ -49,8 +50,9 @@ impl Quotas {
             state.ungreeted.insert(link);
             (state.me, link)
         };
-        let (mut greetings, mut heard_at) = (interval(TICK), Instant::now());
-        greetings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut greetings, mut heard_at) =
+            (interval_at(last_beat(TICK, Duration::ZERO), TICK), Instant::now());
+        greetings.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             let message = tokio::select! {
                 message = receiver.recv() => message,
@@ -139,10 +141,6 @@ impl Quotas {
                 state.review_informing();
                 (None, None)
             }
-            Call::Traffic(traffic) => {
-                state.callers.get_mut(&from)?.traffic = traffic[..].into();
-                return Some(None);
-            }
             Call::Replica(_) | Call::Change(..) => (None, None),
         };
         let verdict = asked.zip(state.arbiter.handle(clock::now(), from, call));
@@ -177,8 +175,7 @@ impl State {
         // A `Close` may be lost with an earlier link. The replicas say what is still open.
         self.arbiter.left(router);
         let link = LinkId(self.next_id());
-        self.callers
-            .insert(router, Caller { link, informed_to: Time::ZERO, traffic: Arc::default() });
+        self.callers.insert(router, Caller { link, informed_to: Time::ZERO });
         link
     }
 

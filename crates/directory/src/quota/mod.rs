@@ -14,7 +14,7 @@ use quillpath_core::quota::{
     Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Used, Verdict, Version,
     rank,
 };
-use quillpath_core::wire::{Incarnation, ToRouter, Traffic};
+use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_core::{Tenant, Time};
 use quillpath_routing::MOST_AGEING;
 use tokio::sync::{oneshot, watch};
@@ -85,7 +85,6 @@ struct State {
 struct Caller {
     link: LinkId,
     informed_to: Time,
-    traffic: Arc<[(String, Traffic)]>,
 }
 
 struct Peer {
@@ -157,18 +156,6 @@ impl Quotas {
         estimate: Amounts,
     ) -> Option<Decision> {
         self.ask_beside(tenant, limits, estimate, Used::default()).await
-    }
-
-    /// Tells the other routers of this one's traffic for each model, and gives what each last told.
-    pub fn exchange_traffic(&self, own: Vec<(String, Traffic)>) -> Vec<Arc<[(String, Traffic)]>> {
-        let (senders, heard) = {
-            let state = self.state.lock();
-            let senders = Vec::from_iter(state.peers.values().map(|it| it.sender.clone()));
-            (senders, state.callers.values().map(|it| it.traffic.clone()).collect())
-        };
-        let message = ToRouter::Quota(Call::Traffic(own).into());
-        senders.iter().for_each(|it| _ = it.send(&message));
-        heard
     }
 
     /// Every account that has lately used something.

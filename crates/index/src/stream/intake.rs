@@ -145,6 +145,11 @@ impl Intake {
         repairs
     }
 
+    /// Whether no repair is due or under way.
+    pub fn is_calm(&self) -> bool {
+        self.needy.is_empty() && self.turns.is_empty()
+    }
+
     pub fn progress(&self) -> impl Iterator<Item = (Slot, Progress)> {
         let slots = (0..).map(Slot).zip(&self.streams);
         slots.filter_map(|(slot, stream)| Some((slot, stream.as_ref()?.subscriber.progress())))

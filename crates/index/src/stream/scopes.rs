@@ -19,25 +19,30 @@ struct Scope {
 }
 
 #[derive(Default)]
-pub struct Scopes(BTreeMap<Slot, Scope>);
+pub struct Scopes {
+    scopes: BTreeMap<Slot, Scope>,
+    /// What every worker has been told, if that is known to be the same.
+    all_told: Option<Partitions>,
+}
 
 impl Scopes {
     /// The worker has been `told` its partitions before any request for a snapshot.
     pub fn join(&mut self, slot: Slot, told: Partitions) {
-        self.0.insert(slot, Scope { told, told_at: Time::ZERO, indexed: told });
+        self.all_told = self.all_told.filter(|&it| it == told);
+        self.scopes.insert(slot, Scope { told, told_at: Time::ZERO, indexed: told });
     }
 
     pub fn leave(&mut self, slot: Slot) {
-        self.0.remove(&slot);
+        self.scopes.remove(&slot);
     }
 
     pub fn workers(&self) -> usize {
-        self.0.len()
+        self.scopes.len()
     }
 
     pub fn coverage(&mut self, leases: &Leases, now: Time) -> Coverage {
         let mut coverage = Coverage { partitions: Partitions::ALL, ..Coverage::default() };
-        for (&slot, scope) in self.0.iter_mut().filter(|it| leases.is_credited(*it.0, now)) {
+        for (&slot, scope) in self.scopes.iter_mut().filter(|it| leases.is_credited(*it.0, now)) {
             // A node answers in order, so the echo of a later probe comes after the change.
             if leases.confirmed_at(slot) >= Some(scope.told_at) {
                 (scope.indexed, scope.told_at) = (scope.told, Time::ZERO);
@@ -50,12 +55,15 @@ impl Scopes {
 
     /// The workers to tell now that `wanted` are followed. Probe each of them afterwards.
     pub fn changes(&mut self, wanted: Partitions, leases: &Leases, now: Time) -> Vec<Slot> {
+        if self.all_told == Some(wanted) {
+            return Vec::new();
+        }
         let is_busy = |&(&slot, scope): &(&Slot, &Scope)| {
             scope.told_at != Time::ZERO && leases.is_credited(slot, now)
         };
-        let mut turns = 0..MAX_CHANGES.saturating_sub(self.0.iter().filter(is_busy).count());
+        let mut turns = 0..MAX_CHANGES.saturating_sub(self.scopes.iter().filter(is_busy).count());
         let mut due = Vec::new();
-        for (&slot, scope) in self.0.iter_mut().filter(|(_, scope)| scope.told != wanted) {
+        for (&slot, scope) in self.scopes.iter_mut().filter(|(_, scope)| scope.told != wanted) {
             let is_due = match leases.is_credited(slot, now) {
                 true => turns.next().is_some(),
                 // This makes the snapshot that it is waiting for smaller.
@@ -66,6 +74,7 @@ impl Scopes {
                 due.push(slot);
             }
         }
+        self.all_told = self.scopes.values().all(|it| it.told == wanted).then_some(wanted);
         due
     }
 }

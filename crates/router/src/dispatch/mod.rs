@@ -160,7 +160,7 @@ async fn exchange_traffic(shared: Arc<Shared>) {
         let models = shared.workers.models.all();
         let served = models.iter().filter(|it| shared.directory.ledger().get().serves(&it.spec));
         let own = served.map(|it| (it.spec.name.clone(), it.pool.door.traffic(clock::now())));
-        let heard = shared.directory.quotas.exchange_traffic(own.collect());
+        let heard = shared.directory.exchange_traffic(own.collect());
         for model in &models {
             let reports = heard.iter().flat_map(|it| it.iter().find(|it| it.0 == model.spec.name));
             model.pool.door.hear(reports.map(|(_, traffic)| traffic));

@@ -35,7 +35,7 @@ pub use self::health::{Health, Level};
 use self::models::CLEARING_S;
 pub use self::models::{Break, ModelStatus};
 pub use self::peers::RouterStatus;
-use self::peers::{Outbox, Peers, Summary};
+use self::peers::{Peers, Summary};
 use self::roster::Roster;
 pub use self::roster::{NodeStatus, State, WorkerLoad};
 pub use self::versions::VersionStatus;
@@ -162,10 +162,9 @@ impl Monitor {
 
     /// Samples and shares until `serving` ends, and then tells the other routers that it was meant to.
     pub async fn run_while(self: Arc<Self>, serving: impl Future<Output = ()>) {
-        let (mut outbox, mut ticks) =
-            (Outbox::new(self.network.clone()), interval(SAMPLE_INTERVAL));
+        let mut ticks = interval(SAMPLE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut share = async |has_left| {
+        let share = async |has_left| {
             let monitor = self.clone();
             let sample = move || {
                 let summary = monitor.sample();
@@ -178,7 +177,8 @@ impl Monitor {
                 summary
             };
             if let Ok(summary) = tokio::task::spawn_blocking(sample).await {
-                outbox.send(&Summary { has_left, ..summary }, self.directory.routers());
+                let json = serde_json::to_vec(&Summary { has_left, ..summary });
+                self.directory.share_summary(json.expect("a summary has only plain data").into());
             }
         };
         let sharing = async {
@@ -193,7 +193,7 @@ impl Monitor {
         }
         self.note_leaving();
         share(true).await;
-        outbox.close().await;
+        self.directory.say_farewell().await;
     }
 
     /// Brings the roster up to date, and gives the capacity of each model.

@@ -4,19 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::wire::{FromRouter, ToRouter};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
 
 use super::bygones::{self, ByRun, Samples};
 use super::roster::{LISTED_FOR, TOLD_AT_ONCE};
 use super::{Moment, NodeStatus, State};
-use crate::metrics::{Counts, Interval, SAMPLE_INTERVAL, Sample, TenantTraffic};
-use quillpath_node::link::{Frame, Network};
+use crate::metrics::{Counts, Interval, Sample, TenantTraffic};
 use quillpath_tenants::Trouble;
 
 /// A router that has not been heard for this long is silent.
@@ -25,7 +19,6 @@ const SILENT_AFTER: Duration = Duration::from_secs(4);
 const OVERDUE: Duration = Duration::from_millis(1500);
 const LOST_AFTER: Duration = Duration::from_secs(10);
 const MAX_ROUTERS: usize = 1024;
-const FAREWELL_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
@@ -192,59 +185,5 @@ impl Peers {
         }
         statuses.sort_by(|a, b| a.name.cmp(&b.name));
         statuses
-    }
-}
-
-/// Sends this router's summaries to the others. One that is slow gets only the latest.
-pub(super) struct Outbox {
-    network: Network,
-    latest: watch::Sender<Option<Arc<Frame<ToRouter>>>>,
-    links: HashMap<Arc<str>, JoinHandle<()>>,
-}
-
-impl Outbox {
-    pub fn new(network: Network) -> Self {
-        Self { network, latest: watch::Sender::default(), links: HashMap::default() }
-    }
-
-    /// A link stays open when its router is no longer listed, as happens once all nodes are gone.
-    pub fn send(&mut self, summary: &Summary, routers: Vec<Arc<str>>) {
-        let json = serde_json::to_vec(summary).expect("a summary has only plain data");
-        self.latest.send_replace(Frame::new(&ToRouter::Summary(json.into())).ok().map(Arc::new));
-        self.links.retain(|_, link| !link.is_finished());
-        for address in routers.into_iter().filter(|it| *it != self.network.advertised()) {
-            let (network, latest) = (self.network.clone(), self.latest.subscribe());
-            (self.links.entry(address.clone()))
-                .or_insert_with(|| tokio::spawn(keep_told(network, address, latest)));
-        }
-    }
-
-    /// Gives the last summary a moment to be sent.
-    pub async fn close(self) {
-        drop(self.latest);
-        _ = timeout(FAREWELL_TIME, futures_util::future::join_all(self.links.into_values())).await;
-    }
-}
-
-async fn keep_told(
-    network: Network,
-    address: Arc<str>,
-    mut latest: watch::Receiver<Option<Arc<Frame<ToRouter>>>>,
-) {
-    let Ok((sender, mut receiver)) = network.dial::<ToRouter, FromRouter>(&address).await else {
-        return sleep(SAMPLE_INTERVAL / 2).await;
-    };
-    loop {
-        let frame = latest.borrow_and_update().clone();
-        let is_sent = frame.is_none_or(|frame| sender.send_frame(&frame).is_ok());
-        sender.drain_to(0).await;
-        // The other router sends nothing, but gives a link up after a long pause of either.
-        let has_more = tokio::select! {
-            changed = latest.changed() => changed.is_ok(),
-            _ = receiver.recv() => false,
-        };
-        if !(is_sent && has_more) {
-            return sender.close();
-        }
     }
 }
