@@ -77,7 +77,9 @@ class Trials:
         self.exits.callback(process.kill)
         return process
 
-    def generators(self, seeds: list[int], *flags: str) -> list[Callable[[], Figures]]:
+    def generators(
+        self, seeds: list[int], *flags: str, only: slice = slice(None)
+    ) -> list[Callable[[], Figures]]:
         """Starts one for each seed. Each result waits for that one's report."""
         steps = self.steps or [(self.args.rate, STEADY_S)]
         rates, lengths = (",".join(map(str, column)) for column in zip(*steps, strict=True))
@@ -97,12 +99,15 @@ class Trials:
 
             return report
 
-        return [start(number, seed) for number, seed in enumerate(seeds)]
+        return [start(number, seed) for number, seed in list(enumerate(seeds))[only]]
 
     def warm_up(self) -> Figures:
         gauge = Gauge(self.roles())
         with self.watched():
-            reports = [it() for it in self.generators([self.args.seed] * 2, "--only-step=0")]
+            seeds, reports = [self.args.seed] * 2 * self.args.gently, []
+            for first in range(0, len(seeds), 2):
+                pair = self.generators(seeds, "--only-step=0", only=slice(first, first + 2))
+                reports += [report() for report in pair]
         return gauge.read() | {"wrong": sum(report["wrong"] for report in reports)}
 
     def step(
@@ -306,6 +311,7 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument("--whole-index", action="store_true", help="routers do not divide it")
     parser.add_argument("--timeline", action="store_true", help="show two routers' every second")
+    parser.add_argument("--gently", type=int, default=1, help="warm up in so many smaller parts")
     parser.add_argument("--lead", type=int, default=5, help="seconds for generators to prepare")
     parser.add_argument("--ready-timeout", type=int, default=60)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
