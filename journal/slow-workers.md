@@ -13,9 +13,10 @@ At full size about one machine in five is slow.
 | As it was | 6.7% | |
 | Each router remembers the loss for 30 s | 0.7%, in an earlier trial | A guess both ways. A host that is still slow is tried again with real answers, by every router, and one that has recovered idles for a minute |
 | Every worker always times itself | Not built | Four more wake-ups a second at each of thousands of sound workers |
-| **A worker that has fallen behind goes on timing itself until it is on time** | **0.9%** | A sound worker pays nothing, and routers keep no state |
+| **A worker that has fallen behind goes on timing itself until it is on time** | **0.9, 1.7 and 2.0%** | A sound worker pays nothing, and routers keep no state |
 
-That is one run beside other work on the same cores, with extra waits of 0.54 s at p90 and 1.37 s at p99. The timers' length is drawn at random, since a fixed one can keep step with a host's own period and never be late.
+**That misses the aim of 1%.** The first run was of an early build on crowded cores. The others had extra waits of 0.43 s at p90 and 1.5 s at p99. About as many streams began on the slow host as were late, probably because the price is below that of copying a long context. Pricing a slip of *s* at *s* / (1 − *s*), which is what an answer really loses, gave 1.4% in one run.
+The timers' length is drawn at random, since a fixed one can keep step with a host's own period and never be late.
 
 ## The price
 
