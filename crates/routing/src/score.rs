@@ -55,7 +55,8 @@ pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
 /// beyond twice the fleet's `usual` slip counts, or chance would move sessions between busy machines.
 pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
     let Shortage { token_s, slip, .. } = load.shortage.unwrap_or(Shortage::NONE);
-    USUAL_ANSWER_TOKENS * token_s * (slip - 2.0 * usual - Shortage::SLIGHT).max(0.0)
+    let slip = (slip - 2.0 * usual - Shortage::SLIGHT).clamp(0.0, 0.9);
+    USUAL_ANSWER_TOKENS * token_s * slip / (1.0 - slip)
 }
 
 /// What a copy costs beyond its pace in a fleet whose busy workers lose this part of theirs, at both
