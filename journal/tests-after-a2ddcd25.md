@@ -13,6 +13,8 @@ Three independent tests (by models) ran beside the authors, and one full CI ran 
 | CI | An editor's infills left their engine | [They looked like new sessions](placing-sessions.md#an-editors-infills) | Fixed |
 
 **What held.** About 18,000 streams in four formats had the right text, usage and bill, and 18,700 tokenisings equalled a2ddcd25's. `bench/run faults --quick --large` held every promise through 81 faults and 23,007 requests.
+A tester's own record of what clients sent and got had no breach in ten runs with relays, of 26,893 requests. Relays were killed, frozen and cut off beside other faults, purges and removals. The stalest credit was 4.05 s old, and the slowest first response took 9.3 s. It did not cover TLS or cells.
+Once, a removed tenant's 503 had no line in the request log of a router that was killed 6.5 s later. That is untraced.
 
 ## Tests that were replaced
 
