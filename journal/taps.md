@@ -46,7 +46,7 @@ In a fleet of cells, a stream whose home is its first router's cell has an outle
 
 ## What each change gains
 
-*Quiet* figures are from [the benchmark's runs](../docs/benchmarks/tokens.md), in turn. *Shared* ones ran side by side on the same four cores of a busy Xeon, with one router at 150 to 170 chats a second. The commit 03ceab95 has the switches, and the script.
+*Quiet* figures are from runs in turn on a 32-core AMD EPYC virtual machine, without link-time optimisation. *Shared* ones ran side by side on the same four cores of a busy Xeon, with one router at 150 to 170 chats a second. The commit 03ceab95 has the switches, and the script.
 Time ran out in the third quiet round of HTTP/1.1, after c50942ea had taken 2,210 µs and the build without taps 2,173, and before that of affinity.
 
 | Change, by itself | Router's CPU, with over without | Method |
@@ -65,7 +65,20 @@ The threshold had counted only streams, so a router of whole answers had never b
 In the bridge, fitting a request to its window parsed and searched the whole body on another thread, which was 10% of its profile. It now sets the messages aside, for 2%. That code is newer than c50942ea, so against that release the bridge has gained nothing measurable.
 All of a host's bridges also sent their batches at the same moments of its clock. Each now has a phase of its own. With that and the tap, a token's age over HTTP/1.1 is 99 to 101 ms, against 109 to 114, although batches are longer.
 
-**All three targets are missed in these builds:** 0.85 for 0.7, 0.71 for 0.5, and 0.48 to 0.55 of SMG's for 0.4. They had no profile, which gained 10% in the trials, and were made before threads began to nap.
+## Against the targets
+
+These include the work on requests. The first column is from the runs above. The others came later, on another machine, once threads had begun to nap, and are against c50942ea's release build.
+
+| | 57178b1a, without link-time optimisation | 640d3f7d, release | The same, guided | Target |
+|---|--:|--:|--:|--:|
+| HTTP/1.1, over c50942ea | 0.85 (0.84, 0.85) | 0.81 (0.80 to 0.85) | 0.79 (0.79 to 0.83) | 0.7 |
+| HTTP/2 with affinity, over c50942ea with both | 0.71 (0.70, 0.72) | 0.66 (0.62 to 0.71) | 0.65 (0.65 to 0.68) | 0.5 |
+| The same, over c50942ea with neither | 0.66 | 0.56 | 0.55 | |
+| Router and bridges over SMG, HTTP/1.1 | 0.55 (0.55 to 0.58) | 0.44 (0.41 to 0.46) | 0.43 (0.40 to 0.43) | 0.4 |
+| The same, HTTP/2 | 0.48 (0.47 to 0.50) | 0.38 (0.36 to 0.39) | 0.40 (0.35 to 0.44) | 0.4 |
+
+**Both targets for routers are missed.** That against SMG is reached only over HTTP/2, and the machine did much of that: c50942ea itself had 0.45 and 0.47 in the later runs, against 0.59 in the first and 0.55 when the target was set.
+A router and its bridges took 0.83 to 0.87 of c50942ea's CPU in the plain release, where the target meant 0.73. We had counted on the profile for a tenth, and [it gave 3% at most](builds.md).
 
 ## What is left
 
@@ -81,7 +94,7 @@ This is a shared core's profile over HTTP/1.1, scaled to the quiet 1,740 µs. A 
 | Reading, parsing and tokenising the request | 510 | | |
 | Reports, the index, sleeping and the rest | 375 | | At 250 chats a second, a router's fixed work is a large part |
 
-Only the first floor is measured. The others are estimates. So the outward half could give about 400 µs more, in four pieces of 2 to 9% each, and the target of 0.7 needs most of them or the profile.
+Only the first floor is measured. The others are estimates. So the outward half could give about 400 µs more, in four pieces of 2 to 9% each, and the target of 0.7 needs about half of that.
 
 A bridge's profile is flat, and a third of it is the kernel.
 
