@@ -19,3 +19,5 @@ All four were made at once on 32 cores, beside a fifth, so each would be quicker
 
 **The guided build's gain is within the noise:** 3% and 2% at the median, and none in front of engines, for the router or the bridge. The trial's tenth was against a build with the same link-time optimisation, and this one gives that up.
 With both, the compiler ended with a segmentation fault although its profile was fresh. So a stale profile was not the cause of the earlier crash.
+
+We did not build 640d3f7d as one unit, so what the quicker build costs a router is unmeasured.

@@ -18,7 +18,7 @@ Once, a removed tenant's 503 had no line in the request log of a router that was
 
 ## Tests that were replaced
 
-Someone who did not write each change read it.
+Someone who did not write each of these read it. Replaced unit tests of the HTTP server and the memo had no second reader.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -26,4 +26,5 @@ Someone who did not write each change read it.
 | `test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind` | Both engines join before the first request | As strict. A second kind of engine changes a prompt's keys, so it had passed by a tie |
 | The test of credit after a later prompt's miss | It takes two misses | **Less strict,** [by design](engine-capacity.md) |
 | `test_a_body_in_tiny_padded_pieces_is_answered_and_gets_its_windows_back` | At least so much window, in place of exactly | **Less strict.** The server now grants a whole body at once, and nothing checks that it grants no more |
+| The test of batched streams that move | It opens no 260 idle streams | As strict: they only turned batches on, which are now always on |
 | Two tests of starved fleets | They follow the new price of copies and the limit on seats | As strict |
