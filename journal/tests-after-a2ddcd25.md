@@ -11,6 +11,7 @@ Three independent tests (by models) ran beside the authors, and one full CI ran 
 | CI | A purge waited for ever for a router that had been cut off | Its own trunk vouched for it | Fixed |
 | CI | Slow links between routers cost a request 6.6 s | A small fleet waited for a whole lookup | Fixed for up to eight nodes. A larger fleet still waits |
 | CI | An editor's infills left their engine | [They looked like new sessions](placing-sessions.md#an-editors-infills) | Fixed |
+| The last CI | A new unit test of work in steps failed 11 times in 100 | Its `select!` polled in a random order, so its clock could run ahead | The order is fixed, with the same limit. It passed 200 times, and still fails without the rule that it tests |
 
 **What held.** About 18,000 streams in four formats had the right text, usage and bill, and 18,700 tokenisings equalled a2ddcd25's. `bench/run faults --quick --large` held every promise through 81 faults and 23,007 requests.
 A tester's own record of what clients sent and got had no breach in ten runs with relays, of 26,893 requests. Relays were killed, frozen and cut off beside other faults, purges and removals. The stalest credit was 4.05 s old, and the slowest first response took 9.3 s. It did not cover TLS or cells.

@@ -335,6 +335,7 @@ mod tests {
         };
         let mut steps = 0..13;
         tokio::select! {
+            biased;
             _ = turns.in_steps(Patience::usual(), || Ok(steps.next().is_some())) => {}
             () = others => {}
         }
