@@ -106,3 +106,18 @@ Each router must also take in every worker's echo and load, 76,800 a second in a
 - A bridge with several engines still has links for each. One for all would divide every figure here by their number.
 - **Idling takes 2.7 cores, against a target of 2.5.** The profile is flat. A router's task for each worker still wakes every 0.75 s to see that all is well, and the count of credited workers is still a walk every 50 ms.
 - An echo carries the worker's load to every router, even if that has not changed.
+
+## Four routers and 24, with all of this
+
+These are three runs of each, in turn, of 5b6fd2d7 at full size. The load is 1,500 chats a second, and nothing was refused, failed or wrong. The host withheld most in the first run with 24.
+
+| | Four routers | 24 routers | Target |
+|---|--:|--:|---|
+| Start, s | 8.0, 7.0, 7.0 | 13.2, 12.1, 11.7 | 30, met |
+| Idle, all nodes' cores | 0.88, 0.88, 0.90 | 2.60, 2.43, 2.42 | 2.5, met twice |
+| Warm-up, s | 26.5, 25.0, 25.4 | 43.9, 37.1, 34.8 | |
+| Load, routers' cores | 4.07, 3.89, 4.08 | 10.22, 9.51, 9.27 | |
+| Load, workers' cores | 4.83, 4.67, 4.84 | 6.16, 5.95, 5.78 | |
+| Load, all nodes' cores | 9.3, 9.0, 9.3 | 16.9, 15.9, 15.5 | 1.3 times four routers', **missed at 1.7** |
+
+The machine's own count of busy cores was lower than the nodes' sum, by two cores with four routers and one with 24. We did not find why. By that count the ratio is 2.0.
