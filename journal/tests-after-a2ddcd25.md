@@ -5,7 +5,7 @@ Three independent tests (by models) ran beside the authors, and one full CI ran 
 | Found by | Find | Cause | Outcome |
 |---|---|---|---|
 | A tester | httpx's uploads failed at a busy router, 38 times of 40 | Our HTTP/2 server shrank a window below zero, which is legal | Only gateways' windows narrow |
-| A tester | A drain's warming passed by removals and limits, sent prompts to cells without their model, and caused refusals | It was a second path for requests | [Taken out](finding-copies.md#drains) |
+| A tester | A drain's warming passed by removals and limits, sent prompts to cells without their model, and caused refusals | It was a second path for requests | [Taken out](finding-copies.md#drains-built-and-taken-out) |
 | A tester | Trust in a connector skipped the trial of drafts | One flag vouched for two things | [Fixed](bugs/suffix_drafts_cross_tenants.md) |
 | A tester | Two frozen relays cost sound workers their credit for 4 s | The limit on falling back | Documented |
 | CI | A purge waited for ever for a router that had been cut off | Its own trunk vouched for it | Fixed |
