@@ -198,6 +198,26 @@ impl Args {
         Ok(())
     }
 
+    /// These flags with the engines of `edited`, if a running bridge can take those.
+    pub fn with_engines_of(&self, edited: Self) -> anyhow::Result<Self> {
+        let Self { engines, engine_events, engine_replay, .. } = edited;
+        ensure!(
+            engines.is_empty() == self.engines.is_empty(),
+            "to begin or end the use of --engines needs a restart"
+        );
+        let next = Self { engines, engine_events, engine_replay, ..self.clone() };
+        next.check()?;
+        for source in next.engines.iter().filter(|it| self.engines.contains(it)) {
+            let (Source::One(target) | Source::Dns(target)) = source;
+            let endpoints = |it: Self| (it.engine_events, it.engine_replay);
+            ensure!(
+                endpoints(self.of_engine(target)) == endpoints(next.of_engine(target)),
+                "{source} would get other endpoints for its events. Take it out first"
+            );
+        }
+        Ok(next)
+    }
+
     pub(crate) fn of_engine(&self, target: &Target) -> Self {
         let mut args = self.clone();
         let place =

@@ -25,7 +25,7 @@ pub struct Crew {
 
 /// What all posts are made from.
 pub struct Kit {
-    pub args: Args,
+    pub flags: tokio::sync::watch::Receiver<Args>,
     pub network: Network,
     pub key: Option<super::engine::Key>,
     /// Only a bridge of one engine has one.
@@ -76,8 +76,8 @@ impl Crew {
             }
             for target in newcomers {
                 let engine = Engine::new(target.clone(), kit.key.clone());
-                let post =
-                    Arc::new(Post::new(kit.args.of_engine(target), engine, self.pasts.clone()));
+                let args = kit.flags.borrow().of_engine(target);
+                let post = Arc::new(Post::new(args, engine, self.pasts.clone()));
                 posts.insert(target.clone(), post.clone());
                 let (network, socket) = (kit.network.clone(), kit.socket.take());
                 let (span, target) =

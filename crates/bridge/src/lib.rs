@@ -42,6 +42,7 @@ use futures_util::StreamExt;
 use quillpath_blocks::Socket;
 use quillpath_node::link::Network;
 use quillpath_node::shutdown;
+use tokio::sync::watch::Receiver;
 
 pub use self::args::Args;
 use self::crew::{Crew, Kit};
@@ -49,11 +50,13 @@ use self::group::Notice;
 pub use self::post::{Stage, Standing};
 pub use self::sources::{Source, Target};
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
-    serve(args, shutdown::requested()).await
+/// Only the engines of `flags` may change.
+pub async fn run(flags: Receiver<Args>) -> anyhow::Result<()> {
+    serve(flags, shutdown::requested()).await
 }
 
-async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+async fn serve(flags: Receiver<Args>, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+    let args = flags.borrow().clone();
     args.check()?;
     let key = args.engine_key_file.as_deref().map(engine::Key::read).transpose()?;
     let network = Network::new(&args.holder.node.link)?;
@@ -62,11 +65,9 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         None => None,
     };
     let crew = Arc::new(Crew::default());
-    let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.iter().cloned());
-    let sources = Vec::from_iter(sources);
     let mut rolls = match &args.pods.engine_selector {
         Some(selector) => args.pods.follow(selector).await?,
-        None => sources::follow(&sources).map(Ok).boxed(),
+        None => sources::follow(flags.clone()).map(Ok).boxed(),
     };
     let notice = args.group.as_ref().map(|_| Notice::default());
     if let Some((group, notice)) = args.group.as_ref().zip(notice.clone()) {
@@ -79,5 +80,5 @@ async fn serve(args: Args, stop: impl Future<Output = ()>) -> anyhow::Result<()>
         }
     };
     admin::serve(&args, &crew).await?;
-    crew.serve(Kit { args, network, key, socket }, rolls, stop).await
+    crew.serve(Kit { flags, network, key, socket }, rolls, stop).await
 }

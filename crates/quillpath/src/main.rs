@@ -33,7 +33,7 @@ fn main() -> ExitCode {
     let log = logs::start(&cli.log);
     let outcome = process::prepare()
         .and_then(|()| cli.up_dir.as_deref().map_or(Ok(()), up::report_back))
-        .and_then(|()| cli.command.run())
+        .and_then(|()| cli.command.run(cli.origin))
         .and_then(|()| output::outcome());
     let code = if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     logs::finish(log, outcome.err());

@@ -248,7 +248,9 @@ impl Rig {
             network.advertised(),
         );
         let Command { args } = Command::parse_from(line.split(' ').chain(flags.iter().copied()));
-        tokio::spawn(async { serve(args, std::future::pending()).await.unwrap() });
+        tokio::spawn(async {
+            serve(tokio::sync::watch::channel(args).1, std::future::pending()).await.unwrap()
+        });
         let admin = engine::Engine::new(format!("http://{admin}").parse().unwrap(), None);
         let ids = AtomicU64::new(0);
         let rig = Self {

@@ -1,5 +1,8 @@
 //! The subcommands.
 
+mod check;
+mod config;
+pub mod edits;
 mod store;
 mod variables;
 
@@ -7,8 +10,11 @@ use std::ffi::OsString;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use self::config::Config;
+use self::edits::Origin;
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
@@ -25,7 +31,8 @@ Examples:
   quillpath up --dir cluster --routers 2 --workers 8 --stores 2 --profile light
   quillpath status --dir cluster
 
-Every flag can also be a variable: --store-blocks is QUILLPATH_STORE_BLOCKS. The flag wins.")]
+Every flag can also be a variable: --store-blocks is QUILLPATH_STORE_BLOCKS. The flag wins, and both
+win over the file of --config.")]
 pub struct Cli {
     #[command(subcommand)]
     pub command: Command,
@@ -34,6 +41,9 @@ pub struct Cli {
     /// The folder of the `up` that wrote this command line
     #[arg(long, global = true, hide = true, value_name = "DIR")]
     pub up_dir: Option<PathBuf>,
+    /// Only with --config.
+    #[arg(skip)]
+    pub origin: Option<Origin>,
 }
 
 #[derive(Subcommand)]
@@ -43,6 +53,9 @@ pub enum Command {
     /// Start a cluster on this host, or this host's part of a larger one
     #[command(after_help = up::EXAMPLES)]
     Up(Box<up::Args>),
+    /// Check the flags and the --config file of `up` or a node, and start nothing
+    #[command(after_help = check::EXAMPLES)]
+    Check(check::Args),
     /// Begin a cluster whose nodes you start yourself, and print its id
     #[command(after_help = init::EXAMPLES)]
     Init(Box<init::Args>),
@@ -119,10 +132,13 @@ Example:
 
 impl Command {
     /// Workers and bridges run `on_one_thread`, because a thousand may share a machine.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, origin: Option<Origin>) -> anyhow::Result<()> {
         match self {
-            Self::Bridge(args) => process::on_one_thread(quillpath_bridge::run(*args)),
-            Self::Up(args) => process::on_one_thread(up::run(*args)),
+            Self::Bridge(args) => process::on_one_thread(async {
+                quillpath_bridge::run(edits::of_bridge(*args, origin)).await
+            }),
+            Self::Up(args) => process::on_one_thread(up::run(*args, origin)),
+            Self::Check(args) => check::run(args),
             Self::Init(args) => process::on_one_thread(init::run(*args)),
             Self::Demo => {
                 variables::shed_variables().and_then(|()| process::on_every_core(demo::run()))
@@ -154,15 +170,48 @@ impl Command {
 }
 
 impl Cli {
-    /// Parses a command line, taking the flags that it lacks from the environment.
+    /// Parses a command line, taking the flags that it lacks from the environment, and then a file.
     pub fn read(argv: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
-        Self::from_arg_matches(&variables::parse(Self::command(), &Vec::from_iter(argv))?)
+        let argv = Vec::from_iter(argv);
+        let (matches, config) = parse(&argv)?;
+        let origin = config.map(|config| Origin { argv, config });
+        Ok(Self { origin, ..Self::from_arg_matches(&matches)? })
     }
 
     /// A command line that means in any folder, and without variables, what `argv` means here.
     pub fn self_contained(argv: Vec<String>) -> anyhow::Result<Vec<String>> {
-        variables::spell_out(Self::command(), argv)
+        let (matches, _) = parse(&Vec::from_iter(argv.iter().map(OsString::from)))?;
+        variables::spell_out(definition(), &matches, argv)
     }
+}
+
+fn definition() -> clap::Command {
+    config::with_flag(Cli::command())
+}
+
+fn parse(argv: &[OsString]) -> Result<(ArgMatches, Option<Config>), clap::Error> {
+    let so_far = |command: &clap::Command| {
+        command.clone().ignore_errors(true).try_get_matches_from(argv).unwrap_or_default()
+    };
+    let command = definition();
+    let typed = so_far(&command);
+    let command = variables::with_variables(command, &typed);
+    let config = Config::read(definition, &so_far(&command))
+        .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")))?;
+    let flags = config.iter().flat_map(|it| &it.settings).flat_map(|it| &it.flags);
+    let argv = argv.iter().cloned().chain(flags.map(OsString::from));
+    match command.try_get_matches_from(argv).map_err(variables::name_variable) {
+        Ok(matches) => Ok((matches, config)),
+        Err(error) => Err(config.iter().fold(error, |error, it| it.name_lines(error))),
+    }
+}
+
+/// An error on one line, without its usage.
+pub fn cause(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let text = text.split("\nUsage:").flat_map(|it| it.split("\nFor more")).next();
+    let lines = text.unwrap_or_default().trim_start_matches("error: ").lines().map(str::trim);
+    Vec::from_iter(lines.filter(|it| !it.is_empty())).join(" ")
 }
 
 #[cfg(test)]
@@ -171,6 +220,6 @@ mod tests {
 
     #[test]
     fn the_flags_of_every_subcommand_are_consistent() {
-        Cli::command().debug_assert();
+        definition().debug_assert();
     }
 }

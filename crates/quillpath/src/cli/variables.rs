@@ -1,7 +1,6 @@
 //! The `QUILLPATH_*` variables that stand in for flags.
 
 use std::env;
-use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 
@@ -13,15 +12,12 @@ use clap::{Arg, ArgAction, ArgMatches, Command, ValueHint};
 
 const PREFIX: &str = "QUILLPATH_";
 
-/// Parses a command line, taking the flags that it lacks from the environment.
-pub fn parse(command: Command, argv: &[OsString]) -> Result<ArgMatches, clap::Error> {
-    let typed = command.clone().ignore_errors(true).try_get_matches_from(argv).unwrap_or_default();
-    with_variables(command, &typed).try_get_matches_from(argv).map_err(name_variable)
-}
-
 /// Adds the flags that variables set for a subcommand, and makes its paths absolute.
-pub fn spell_out(mut command: Command, mut argv: Vec<String>) -> anyhow::Result<Vec<String>> {
-    let matches = parse(command.clone(), &Vec::from_iter(argv.iter().map(OsString::from)))?;
+pub fn spell_out(
+    mut command: Command,
+    matches: &ArgMatches,
+    mut argv: Vec<String>,
+) -> anyhow::Result<Vec<String>> {
     let (name, matches) = matches.subcommand().context("the command line has no subcommand")?;
     // This gives each subcommand the global flags.
     command.build();
@@ -46,18 +42,24 @@ pub fn spell_out(mut command: Command, mut argv: Vec<String>) -> anyhow::Result<
 }
 
 fn anchor_paths(arg: &Arg, flag: &str, argv: &mut [String]) -> anyhow::Result<()> {
-    let usage = arg.get_value_names().and_then(<[_]>::first).map_or("", |name| name.as_str());
-    let is_named = usage.ends_with("=DIR");
-    if !is_named && arg.get_value_hint() != ValueHint::AnyPath {
-        return Ok(());
-    }
     for at in 1..argv.len() {
         let joined = argv[at].strip_prefix(flag).and_then(|rest| rest.strip_prefix('='));
         let Some(value) = joined.or((argv[at - 1] == flag).then_some(&argv[at])) else { continue };
-        let path = value.split_once('=').filter(|_| is_named).map_or(value, |(_, path)| path);
-        argv[at] = argv[at][..argv[at].len() - path.len()].to_owned() + &absolute(path.as_ref())?;
+        let before = &argv[at][..argv[at].len() - value.len()];
+        argv[at] = before.to_owned() + &anchored(arg, value, Path::new(""))?;
     }
     Ok(())
+}
+
+/// A flag's value with any path in it made absolute, starting from `folder`.
+pub fn anchored(arg: &Arg, value: &str, folder: &Path) -> anyhow::Result<String> {
+    let usage = arg.get_value_names().and_then(<[_]>::first).map_or("", |name| name.as_str());
+    let is_named = usage.ends_with("=DIR");
+    let path = value.split_once('=').filter(|_| is_named).map_or(value, |(_, path)| path);
+    if path.is_empty() || !is_named && arg.get_value_hint() != ValueHint::AnyPath {
+        return Ok(value.into());
+    }
+    Ok(value[..value.len() - path.len()].to_owned() + &absolute(&folder.join(path))?)
 }
 
 /// A path that works from any folder. Links are kept, as their targets may be swapped later.
@@ -67,10 +69,12 @@ pub fn absolute(path: &Path) -> anyhow::Result<String> {
 }
 
 /// A flag wins over its own variable, and over those of the flags that it excludes.
-fn with_variables(command: Command, typed: &ArgMatches) -> Command {
+pub fn with_variables(command: Command, typed: &ArgMatches) -> Command {
     let is_typed =
         |arg: &Arg| typed.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine);
-    let mut excluded = Vec::new();
+    // The file of an `up` is not for its nodes.
+    let is_of_up = matches!(typed.try_get_raw("up_dir"), Ok(Some(_)));
+    let mut excluded = Vec::from_iter(is_of_up.then(|| super::config::FLAG.into()));
     for arg in command.get_arguments() {
         for other in command.get_arg_conflicts_with(arg) {
             excluded.extend(is_typed(arg).then(|| other.get_id().clone()));
@@ -96,13 +100,13 @@ fn with_variable(arg: Arg) -> Arg {
 }
 
 /// Templates of services and containers leave a variable empty to mean that it is not set.
-fn variable_set_for(flag: &str) -> Option<String> {
+pub fn variable_set_for(flag: &str) -> Option<String> {
     let variable = format!("{PREFIX}{}", flag.replace('-', "_").to_uppercase());
     env::var_os(&variable).is_some_and(|value| !value.is_empty()).then_some(variable)
 }
 
 /// Otherwise an error would blame a flag that nobody typed.
-fn name_variable(mut error: clap::Error) -> clap::Error {
+pub fn name_variable(mut error: clap::Error) -> clap::Error {
     if let Some(ContextValue::String(usage)) = error.get(ContextKind::InvalidArg)
         && let Some(flag) = usage.split(' ').next().and_then(|flag| flag.strip_prefix("--"))
         && let Some(variable) = variable_set_for(flag)

@@ -155,6 +155,10 @@ pub struct Args {
 
     #[command(flatten)]
     pub place: quillpath_cells::CellArgs,
+
+    /// It has --config, so its engines may change.
+    #[arg(skip)]
+    pub has_file: bool,
 }
 
 impl Args {

@@ -7,6 +7,7 @@ mod children;
 pub mod engines;
 mod folder;
 mod identity;
+mod listing;
 mod migration;
 mod owner;
 mod plan;
@@ -31,6 +32,7 @@ pub use folder::{Node, Role, lock_of_up, routers_in};
 pub use migration::{has_nodes, migrate};
 pub use restarted::{report_back, watch};
 
+use crate::cli::edits::Origin;
 use crate::cli::{Cli, Command};
 use children::{Children, log_excerpt};
 use folder::Folder;
@@ -38,13 +40,17 @@ use ports::Ports;
 
 const WORKER_GRACE: Duration = Duration::from_secs(25);
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args, origin: Option<Origin>) -> anyhow::Result<()> {
+    let args = Args { has_file: origin.is_some(), ..args };
     let mut stop = std::pin::pin!(shutdown::requested());
     let began = Instant::now();
     let mut cluster = tokio::select! {
         cluster = Cluster::start(&args) => cluster?,
         () = &mut stop => return Ok(()),
     };
+    if let Some(origin) = origin {
+        listing::follow(origin, &args, &cluster)?;
+    }
     // Whoever started us may have closed the pipe, and the cluster is of use without it.
     writeln!(std::io::stdout(), "{}", cluster.summary(began.elapsed())).ok();
     loop {
@@ -108,9 +114,7 @@ impl Cluster {
                 }
             }
         }
-        if let Some(Command::Bridge(bridge)) = nodes.last().map(parse_command_line).transpose()? {
-            bridge.check()?;
-        }
+        checked_bridge(&nodes)?;
         let defines = args.hosts.join.is_empty();
         if defines {
             declare_model(args, &mut nodes)?;
@@ -179,7 +183,7 @@ impl Cluster {
 }
 
 /// Finds the mistakes that would otherwise show only in some node's log.
-fn check(args: &Args) -> anyhow::Result<()> {
+pub fn check(args: &Args) -> anyhow::Result<()> {
     let hosts = &args.hosts;
     ensure!(
         [args.routers, args.workers, args.stores, args.bridges()] != [0; 4],
@@ -210,6 +214,23 @@ fn check(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Plans the nodes in a scratch folder, which checks their flags. Gives the bridge's.
+pub fn rehearse(args: &Args) -> anyhow::Result<Option<quillpath_bridge::Args>> {
+    let scratch = tempfile::tempdir()?;
+    // Free ports and disk are for the real start to find.
+    let mut args = Args { port: 0, store_blocks: None, store_bytes: None, ..args.clone() };
+    (args.hosts.bind, args.hosts.port_range) = (None, None);
+    let folder = Folder::open(scratch.path())?;
+    checked_bridge(&plan::plan(&cells::split(&args)?, args.stores, &folder)?.0)
+}
+
+fn checked_bridge(nodes: &[Node]) -> anyhow::Result<Option<quillpath_bridge::Args>> {
+    match nodes.last().map(parse_command_line).transpose()? {
+        Some(Command::Bridge(bridge)) => bridge.check().map(|()| Some(*bridge)),
+        _ => Ok(None),
+    }
+}
+
 /// Tells the routers what the stand-ins' model is. An `up` that joins a cluster has no such say.
 fn declare_model(args: &Args, nodes: &mut [Node]) -> anyhow::Result<()> {
     let worker = nodes.iter().find(|node| node.role == Role::Worker);
@@ -228,8 +249,6 @@ fn declare_model(args: &Args, nodes: &mut [Node]) -> anyhow::Result<()> {
 
 fn parse_command_line(node: &Node) -> anyhow::Result<Command> {
     Cli::read(node.argv.iter().map(Into::into)).map(|cli| cli.command).map_err(|error| {
-        let text = error.to_string();
-        let cause = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-        anyhow!("a {} would not start: {cause}", node.role.as_str())
+        anyhow!("a {} would not start: {}", node.role.as_str(), crate::cli::cause(&error))
     })
 }

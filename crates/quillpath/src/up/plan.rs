@@ -9,7 +9,7 @@ use quillpath_core::model::DEFAULT_NAME;
 
 use super::folder::Folder;
 use super::ports::{self, Ports};
-use super::{Args, Node, Role, capacity};
+use super::{Args, Node, Role, capacity, listing};
 use crate::cli::{Cli, absolute};
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -215,12 +215,18 @@ fn role_flags(
             &args.worker_arg
         }
         Role::Bridge => {
-            args.engines.iter().for_each(|engine| argv.flag("engines", engine));
+            let others = if args.has_file {
+                argv.path("config", Some(&listing::file(folder)))?;
+                listing::write(args, &listing::file(folder))?
+            } else {
+                args.engines.iter().for_each(|engine| argv.flag("engines", engine));
+                args.bridge_arg.clone()
+            };
             argv.0.extend(super::owner::flags(args)?);
             argv.optional("weights-version", args.weights_version.as_ref());
             argv.path("engine-key-file", args.engine_key_file.as_deref())?;
             argv.optional("model", Some(&args.model.model).filter(|it| *it != DEFAULT_NAME));
-            &args.bridge_arg
+            &{ others }
         }
         Role::Store => {
             argv.flag("store-copies", args.copies.store_copies);
