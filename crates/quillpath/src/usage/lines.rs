@@ -27,6 +27,7 @@ pub struct Line<'a> {
     pub day: Day<'a>,
     pub tenant: Text<'a>,
     pub key: Option<Text<'a>>,
+    pub person: Option<Text<'a>>,
     pub user: Option<Text<'a>>,
     pub model: Option<Text<'a>>,
     pub outcome: Outcome,

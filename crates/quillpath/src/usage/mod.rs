@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use jiff::civil::Date;
 use quillpath_api::Outcome;
 
 use self::lines::{Line, Sources, Text};
@@ -20,7 +21,7 @@ use crate::table::write_rows;
 pub const EXAMPLES: &str = "\
 Examples:
   quillpath usage requests.log requests.log.1.gz
-  quillpath usage --by tenant,user --csv requests.log > usage.csv";
+  quillpath usage --by tenant,person --since 2027-01-01 --until 2027-01-31 --csv requests.log";
 
 const SUMS: [&str; 6] =
     ["requests", "answered", "refused", "cached_tokens", "computed_tokens", "output_tokens"];
@@ -36,15 +37,30 @@ pub struct Args {
     /// What has a row of its own. Days are in UTC
     #[arg(long, value_enum, value_delimiter = ',', default_value = "tenant,key,model,day")]
     by: Vec<Column>,
+    /// The first day that counts, as YYYY-MM-DD
+    #[arg(long, value_name = "DATE", value_parser = day)]
+    since: Option<String>,
+    /// The last day that counts, as YYYY-MM-DD
+    #[arg(long, value_name = "DATE", value_parser = day)]
+    until: Option<String>,
     /// Print CSV in place of a table
     #[arg(long)]
     csv: bool,
+}
+
+/// Days in this form sort as text.
+fn day(text: &str) -> Result<String> {
+    let day = text.parse::<Date>().ok().map(|it| it.to_string()).filter(|it| it == text);
+    day.context("expected a day in UTC, as YYYY-MM-DD")
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Column {
     Tenant,
     Key,
+    /// Who signed in, or else the key's name
+    Person,
+    /// What the client calls its user
     User,
     Model,
     Day,
@@ -56,6 +72,7 @@ impl Column {
         match self {
             Self::Tenant => Some(&line.tenant.0),
             Self::Key => text(&line.key),
+            Self::Person => text(&line.person).or(text(&line.key)),
             Self::User => text(&line.user),
             Self::Model => text(&line.model),
             Self::Day => Some(&line.day.0),
@@ -79,13 +96,16 @@ fn counts(line: &Line<'_>) -> Counts {
     ]
 }
 
-fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
+fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
+    let days = since.as_deref().unwrap_or("")..=until.as_deref().unwrap_or("9999-12-31");
+    ensure!(!days.is_empty(), "--since is after --until");
     let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::new());
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
     let mut add = |line: &Line<'_>| {
         line.cell_try.into_iter().for_each(|it| tries.note(it));
         key.clear();
-        for column in by {
+        // Other days share a row with no key, since a request's tries may be on both sides of midnight.
+        for column in by.iter().filter(|_| days.contains(&&*line.day.0)) {
             key.extend_from_slice(column.of(line).unwrap_or_default().as_bytes());
             key.push(END);
         }
@@ -111,7 +131,7 @@ fn sum(Args { logs, by, .. }: &Args) -> Result<Vec<Vec<String>>> {
         }
     }
     tries.merge(&mut sums).context("cannot read a temporary file")?;
-    rows.retain(|_, row| sums[*row] != Counts::default());
+    rows.retain(|key, row| !key.is_empty() && sums[*row] != Counts::default());
     let row = |(key, row): (Vec<u8>, usize)| {
         let names = key.split(|&it| it == END).take(by.len());
         let names = names.map(|it| String::from_utf8_lossy(it).into_owned());
