@@ -1,5 +1,6 @@
 """Tenants with keys of a test's own choosing, in a `Fleet`."""
 
+import hashlib
 import json
 import re
 import time
@@ -21,6 +22,16 @@ def write(path, **entries):
 
 def list_keys(nodes, **entries):
     write(nodes.tenants, **entries)
+
+
+def digest(key):
+    """What the commands write in place of a key."""
+    return hashlib.sha256(key.encode()).hexdigest()
+
+
+def swap(text, old, new):
+    """A hand's edit of a key, whether the file has it or its hash."""
+    return text.replace(old, new).replace(digest(old), digest(new))
 
 
 def with_id(id, *keys):

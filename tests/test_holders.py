@@ -7,7 +7,7 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import metric
-from tenancy import cached, change, list_keys, send, show, takes, tenant, with_id, write
+from tenancy import cached, change, list_keys, send, show, swap, takes, tenant, with_id, write
 from test_store_damage import held
 
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
@@ -110,7 +110,7 @@ def test_keys_that_replace_a_commands_by_hand_do_not_get_its_id(nodes):
     router, _ = nodes.router(), nodes.worker()
     nodes.ready()
     assert [cached(router, key, PROMPT) for _ in range(2)] == [0, WHOLE]
-    show(router, nodes.tenants, nodes.tenants.read_text().replace(key, "next"))
+    show(router, nodes.tenants, swap(nodes.tenants.read_text(), key, "next"))
     assert cached(router, "next", PROMPT) == 0
 
 

@@ -8,7 +8,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import binary, eventually
 from fleet import metric
-from tenancy import cached, change, in_term, list_keys, purge, show, takes, tenant, with_id
+from tenancy import cached, change, in_term, list_keys, purge, show, swap, takes, tenant, with_id
 
 PROMPT = prompt_of("removal", 256)
 
@@ -178,7 +178,7 @@ def test_no_history_of_edits_and_restarts_brings_a_key_back(nodes, seed):
             dead, key = [*dead, key], tenant(nodes, "rotate", "acme")
         elif step == "edit":
             dead, key = [*dead, key], f"sk-{number}-by-hand"
-            show(routers[1], nodes.tenants, files[-1].replace(dead[-1], key))
+            show(routers[1], nodes.tenants, swap(files[-1], dead[-1], key))
         else:
             tenant(nodes, "remove", "acme", "--admin", pick.choice(routers).admin)
             check(pick.choice(files), ["o"])
@@ -267,7 +267,7 @@ def test_a_copy_of_the_file_tells_add_the_next_term_and_check_which_entry_lacks_
 
 def test_no_key_is_made_for_a_closed_id_that_keep_has_put_back(nodes):
     key = tenant(nodes, "add", "acme")
-    nodes.tenants.write_text(nodes.tenants.read_text().replace(key, "sk-by-hand"))
+    nodes.tenants.write_text(swap(nodes.tenants.read_text(), key, "sk-by-hand"))
     router, file = nodes.router().answers("/ready"), ["--tenants", nodes.tenants]
     assert quillpath("tenant", "remove", "acme", *file, "--admin", nodes.address()).returncode == 1
     assert not list(nodes.folder.glob(".tenants*"))

@@ -9,6 +9,7 @@ import tomllib
 import pytest
 from clients import quillpath
 from cluster import binary
+from tenancy import digest
 
 PLAIN = '# ours\n[tenants.acme]\nkeys = ["sk-1", "sk-2"] # two\n\n[tenants.z]\nkeys = ["sk-z"]\n'
 SPELLINGS = {
@@ -39,6 +40,15 @@ def entries(file):
     return tomllib.loads(file.read_text("utf-8-sig"))["tenants"]
 
 
+def keys_of(file, name="acme"):
+    """Plain keys, and the hashes of the others."""
+    return [it["sha256"] if isinstance(it, dict) else it for it in entries(file)[name]["keys"]]
+
+
+def hashes(*keys):
+    return list(map(digest, keys))
+
+
 def ids(file):
     """Each name's id, and why it has it."""
     rows = (line.split("\t") for line in tenant(file, "list").splitlines()[1:])
@@ -52,8 +62,9 @@ def test_commands_keep_ids_comments_and_line_ends_however_the_file_is_written(fi
     assert ids(file) == before
     rotated, added = tenant(file, "rotate", "acme"), tenant(file, "add", 'Müller & "Söhne".eu')
     assert all(re.fullmatch("sk-[0-9a-f]{48}", key) for key in (rotated, added))
-    keys = {name: entry["keys"] for name, entry in entries(file).items()}
-    assert keys == {"acme": [rotated], "z": ["sk-z"], 'Müller & "Söhne".eu': [added]}
+    keys = {name: keys_of(file, name) for name in entries(file)}
+    assert keys == {"acme": hashes(rotated), "z": ["sk-z"], 'Müller & "Söhne".eu': hashes(added)}
+    assert rotated not in file.read_text() and added not in file.read_text()
     assert ids(file)["acme"] == (before["acme"][0], "checked") and ids(file)["z"] == before["z"]
     text, is_windows = file.read_bytes().decode(), spelling == "windows"
     assert "# ours" in text and "# two" in text and text.startswith("\ufeff") == is_windows
@@ -75,29 +86,45 @@ def test_removals_note_their_terms_however_the_file_is_written(nodes, spelling):
     assert "# ours" in text and text.count("\r\n") == text.count("\n") * (spelling == "windows")
 
 
+@pytest.mark.parametrize("spelling", SPELLINGS)
+def test_plain_keys_are_hashed_and_keep_their_ids_names_and_comments(file, spelling):
+    named = SPELLINGS[spelling].replace('"sk-2"', '{ key = "sk-2", name = "ci" }')
+    file.write_bytes(named.encode())
+    before = ids(file)
+    for _ in "ab":
+        tenant(file, "hash")
+        assert keys_of(file) == hashes("sk-1", "sk-2") and ids(file) == before
+        assert "sk-" not in file.read_text() and "# two" in file.read_text()
+    tenant(file, "revoke", "acme", "ci"), tenant(file, "revoke", "acme", "sk-1")
+    tenant(file, "revoke", "z", digest("sk-z").upper())
+    assert keys_of(file) == keys_of(file, "z") == []
+
+
 def test_old_keys_can_stay_for_a_while_or_go_one_by_one(file):
     id = ids(file)["acme"][0]
     third = tenant(file, "rotate", "acme", "--only", "sk-1")
     fourth = tenant(file, "rotate", "acme", "--keep-old")
-    assert entries(file)["acme"]["keys"] == ["sk-2", third, fourth]
+    assert keys_of(file) == ["sk-2", *hashes(third, fourth)]
     assert tenant(file, "rotate", "acme", "--drop-old") == ""
-    assert entries(file)["acme"]["keys"] == [fourth] and ids(file)["acme"] == (id, "checked")
+    assert keys_of(file) == hashes(fourth) and ids(file)["acme"] == (id, "checked")
 
 
 def test_one_named_key_is_added_rotated_with_an_overlap_and_revoked(file):
     def keys():
-        return [it["key"] if isinstance(it, dict) else it for it in entries(file)["acme"]["keys"]]
+        return keys_of(file)
 
     id = ids(file)["acme"][0]
     ann, bob = (tenant(file, "add-key", "acme", "--key-name", it) for it in ("ann", "bob"))
     new_ann = tenant(file, "rotate", "acme", "--only", "ann", "--keep-old")
     new_bob = tenant(file, "rotate", "acme", "--key-name", "bob", "--keep-old")
     third = tenant(file, "rotate", "acme", "--only", "sk-1", "--keep-old")
-    assert keys() == ["sk-1", "sk-2", ann, bob, new_ann, new_bob, third]
+    assert keys() == ["sk-1", "sk-2", *hashes(ann, bob, new_ann, new_bob, third)]
     tenant(file, "rotate", "acme", "--drop-old", "--only", "ann")
-    assert keys() == ["sk-1", "sk-2", bob, new_ann, new_bob, third]
+    assert keys() == ["sk-1", "sk-2", *hashes(bob, new_ann, new_bob, third)]
     tenant(file, "rotate", "acme", "--drop-old")
-    assert keys() == ["sk-2", new_ann, new_bob, third] and "outgoing" not in file.read_text()
+    assert (
+        keys() == ["sk-2", *hashes(new_ann, new_bob, third)] and "outgoing" not in file.read_text()
+    )
     for words in ["rotate --drop-old", "rotate --key-name ann", "add-key --key-name ann"]:
         done = quillpath("tenant", *words.split(), "acme", "--tenants", file)
         assert (done.returncode, done.stdout, len(keys())) == (1, "", 4), done
@@ -110,7 +137,12 @@ def test_an_overlap_of_a_named_key_ends_no_other(file):
     others = [tenant(file, "rotate", "z", "--keep-old", "--key-name", it) for it in "abc"]
     tenant(file, "rotate", "z", "--keep-old", "--key-name", "a")
     tenant(file, "rotate", "z", "--drop-old")
-    assert [it in file.read_text() for it in [*others, "sk-z"]] == [False, True, True, True]
+    assert [it in file.read_text() for it in [*hashes(*others), "sk-z"]] == [
+        False,
+        True,
+        True,
+        True,
+    ]
 
 
 def test_keys_that_were_changed_by_hand_get_the_id_only_from_keep(file):
@@ -148,7 +180,7 @@ def test_a_new_file_is_private_and_an_old_one_keeps_its_mode_owner_and_link(tmp_
     key = tenant(link, "rotate", "acme")
     after = file.stat()
     assert (after.st_uid, after.st_gid, stat.S_IMODE(after.st_mode)) == (*owner, 0o440)
-    assert link.is_symlink() and entries(file)["acme"]["keys"] == [key]
+    assert link.is_symlink() and keys_of(file) == hashes(key)
     assert sorted(tmp_path.iterdir()) == [link, file]
 
 
@@ -166,7 +198,8 @@ def test_commands_at_once_lose_no_edit_and_a_reader_never_sees_half_of_one(tmp_p
 
     keys = at_once(*(["add", f"t{number}"] for number in range(12)))
     keys |= at_once(*(["rotate", f"t{number % 2}", "--keep-old"] for number in range(12)))
-    assert len(keys) == 24 and keys == {key for it in entries(file).values() for key in it["keys"]}
+    listed = {key for name in entries(file) for key in keys_of(file, name)}
+    assert len(keys) == 24 and listed == set(hashes(*keys))
 
 
 @pytest.mark.parametrize(
@@ -185,6 +218,9 @@ def test_commands_at_once_lose_no_edit_and_a_reader_never_sees_half_of_one(tmp_p
         ("", "migrate --from nowhere", "cannot read nowhere"),
         ("", "migrate --from .", "nothing of an earlier release"),
         ("wieght = 2", "rotate acme", "line 7: unknown setting"),
+        ("[tenants.y]\nkeys = [{ sha256 = 'sk-3' }]", "check", "line 8: `sha256` must"),
+        (f"[tenants.y]\nkeys = [{{ sha256 = '{digest('')}' }}]", "check", "not empty"),
+        (f"[tenants.y]\nkeys = [{{ sha256 = '{digest('sk-1')}' }}]", "hash", "line 8: this key"),
         ("sk-3", "add new", "line 7"),
         ("id = '7'\n[tenants.copy]\nkeys = []\nid = '7'", "check", "line 10: this `id`"),
         ("[tenants.copy]\nkeys = ['sk-1']", "list", "line 8: this key"),

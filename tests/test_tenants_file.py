@@ -9,7 +9,7 @@ import pytest
 from clients import prompt_of, quillpath
 from cluster import binary, eventually, request
 from fleet import metric
-from tenancy import cached, list_keys, send, takes, tenant
+from tenancy import cached, digest, list_keys, send, show, takes, tenant
 
 PROMPT = prompt_of("file", 256)
 
@@ -121,12 +121,25 @@ def test_a_router_restarts_after_its_last_tenant_was_removed(nodes):
     eventually(lambda: takes(router, key), "the next tenant")
 
 
+def test_a_hashed_key_keeps_its_cache_and_only_the_key_itself_works(nodes):
+    list_keys(nodes, acme=["sk-a", "sk-b"])
+    router, prompt = serve(nodes), list(range(1, 101))
+    assert cached(router, "sk-a", prompt) == 0
+    tenant(nodes, "hash")
+    show(router, nodes.tenants, text := nodes.tenants.read_text())
+    assert "sk-" not in text and cached(router, "sk-b", prompt) > 0
+    assert statuses(router, digest("sk-a")) == [401]
+    nodes.tenants.write_text(text.replace(digest("sk-a"), "mistake"))
+    eventually(lambda: not takes(router, "sk-a"), "the hash that has left a bad file")
+    assert cached(router, "sk-b", prompt) > 0
+
+
 def test_a_command_that_is_killed_leaves_the_old_file_or_the_new(nodes, killed_at):
     for step in itertools.count(1):
         list_keys(nodes, acme=["sk-old"])
         if not killed_at(step, "rotate", "acme", "--tenants", nodes.tenants, command="tenant"):
             break
-        assert len(re.findall("sk-old|sk-[0-9a-f]{48}", nodes.tenants.read_text())) == 1
+        assert len(re.findall("sk-old|[0-9a-f]{64}", nodes.tenants.read_text())) == 1
         assert tenant(nodes, "rotate", "acme") and not list(nodes.folder.glob(".tenants*"))
     assert step > 1
 

@@ -13,7 +13,7 @@ from clients import KEYS, complete, expected, quillpath, sources, text_of
 from cluster import eventually, up
 from fleet import ask, credit, metric
 from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine
-from tenancy import cached, list_keys, send
+from tenancy import cached, list_keys, send, swap
 
 #: Those whose tenants had no ids, and those after them.
 EARLY, LATER = ["0.1.0", "674b11b", "4998ff3", "9bb35fe", "92908b1b"], ["41f27eb5", "c50942ea"]
@@ -119,7 +119,7 @@ def test_old_blocks_follow_a_rotation_through_restarts_and_reach_no_stranger(rel
 
     key = tenant("rotate", "acme", "--tenants", file)
     rotated = file.read_text()
-    beside_the_id, without_it = rotated.replace(key, "sk-new"), 'tenants.acme.keys = ["sk-new"]'
+    beside_the_id, without_it = swap(rotated, key, "sk-new"), 'tenants.acme.keys = ["sk-new"]'
     for number, text in enumerate([beside_the_id, without_it, rotated]):
         for node in nodes.nodes:
             node.kill()
@@ -172,7 +172,7 @@ def test_an_engines_stored_blocks_serve_their_tenant_and_no_stranger(release, no
     router, _ = nodes.router(founds=False), nodes.store()
     add_engine(nodes)
     loaded = ask_engine(router, key)
-    file.write_text(file.read_text().replace(key, "sk-new"))
+    file.write_text(swap(file.read_text(), key, "sk-new"))
     eventually(lambda: ask(router, [1], headers={"x-api-key": key}).status == 401, "the edit")
     computed = ask_engine(router, "sk-new")
     assert [sources(it)["store"] for it in (loaded, computed)] == [2048, 0]
@@ -234,7 +234,7 @@ def test_a_rotation_before_the_migration_keeps_the_cache(release, nodes):
 def test_a_hand_over_between_a_rotation_and_the_migration_gets_no_cache(is_signed_again, nodes):
     file = unpack("92908b1b", nodes.folder)
     key = tenant("rotate", "acme", "--tenants", file)
-    file.write_text(file.read_text().replace(key, "sk-new"))
+    file.write_text(swap(file.read_text(), key, "sk-new"))
     if is_signed_again:
         tenant("rotate", "acme", "--tenants", file)
     assert '"acme"' in tenant("migrate", "--tenants", file, "--from", nodes.folder)

@@ -72,7 +72,8 @@ def test_an_adapter_is_counted_apart_from_its_model(nodes):
 
 
 def test_load_sends_with_named_keys(nodes):
-    tenant(nodes, "add", "acme", "--key-name", "laptop")
+    list_keys(nodes, acme='keys = [{ key = "sk-1", name = "laptop" }]')
+    tenant(nodes, "add", "other")
     router, log = serve(nodes)
     trace = nodes.folder / "trace"
     trace.write_text(
@@ -81,6 +82,8 @@ def test_load_sends_with_named_keys(nodes):
     flags = ["--url", router.url, "--workers=1", "--profile=light", "--tenants", nodes.tenants]
     assert quillpath("load", "--trace", trace, *flags).returncode == 0
     assert usage("--by", "key", log)[0][0][0] == "laptop"
+    tenant(nodes, "hash")
+    assert "a hash cannot be sent" in quillpath("load", "--trace", trace, *flags).stderr
 
 
 def test_a_named_key_keeps_its_cache_outlasts_a_typo_and_passes_its_name_on(nodes):
@@ -258,3 +261,22 @@ def test_a_last_try_that_was_refused_unread_keeps_a_requests_user_hits_and_outpu
         ["streamed", "1", "0", "0", "7", "8", "40"],
         ["whole", "1", "0", "1", "7", "8", "0"],
     ]
+
+
+def test_days_are_chosen_with_both_ends_and_a_request_counts_on_one_of_them(tmp_path):
+    place = {"request": [0, 1], "from_token": 0}
+    lines = [line(f"2027-01-0{day}", key="ci", person=f"p{day}") for day in (4, 5, 6)]
+    lines += [line("2027-01-07", "failed", key="ci", cell_try=place | {"number": 0})]
+    lines += [line("2027-01-08", key="ci", cell_try=place | {"number": 1})]
+    (log := tmp_path / "log").write_bytes(b"".join(lines))
+
+    def requests(*flags):
+        return {it[0]: int(it[1]) for it in usage("--by", "person", *flags, log)[0]}
+
+    assert requests("--since", "2027-01-05", "--until", "2027-01-06") == {"p5": 1, "p6": 1}
+    assert requests("--until", "2027-01-07") == {"p4": 1, "p5": 1, "p6": 1, "ci": 0}
+    assert requests("--since", "2027-01-08") == {"ci": 1}
+    assert requests("--since", "2028-01-01") == {}
+    for day in ["01/02/2027", "2027-02-30", "2027-01-05T10:00", "2027-01-09"]:
+        done = quillpath("usage", "--since", day, "--until", "2027-01-08", log)
+        assert done.returncode and "--since" in done.stderr and not done.stdout

@@ -78,8 +78,9 @@ async def edit(faults: Faults, verb: str, *flags: str) -> None:
         faults, "tenant", verb, LEAVER, f"--tenants={fleet.tenants}", *flags
     )
     faults.audit("service", f"tenant {verb} succeeds", is_done, said)
+    if said.startswith("sk-"):
+        fleet.keys[LEAVER] = said
     if entry := tomllib.loads(fleet.tenants.read_text())["tenants"].get(LEAVER):
-        fleet.keys[LEAVER] = entry["keys"][-1]
         fleet.leavers_id = "".join(
             f"{it} = {entry[it]!r}\n" for it in ("id", "id_check", "term") if it in entry
         )

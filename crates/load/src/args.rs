@@ -197,7 +197,7 @@ pub struct TargetArgs {
     #[arg(long, value_name = "DIR")]
     pub tokenizer: Option<PathBuf>,
 
-    /// The routers' tenants file, for its keys
+    /// A tenants file that has the routers' tenants' keys in plain text
     #[arg(long, value_name = "FILE")]
     pub tenants: Option<PathBuf>,
 

@@ -20,6 +20,8 @@ use toml::de::{DeString, DeTable, DeValue};
 
 use quillpath_node::args::positive;
 
+use crate::key::Key;
+
 /// From the promised wait to the time after which OpenAI's and Anthropic's SDKs give up.
 pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(10)..=Duration::from_secs(600);
@@ -37,7 +39,7 @@ pub struct Listing {
     /// They go into the log, so those that hold a key are left out.
     pub key_names: HashMap<KeyHash, Arc<str>>,
     /// The tenants that have such a name, in order.
-    telling: Vec<Arc<str>>,
+    pub telling: Vec<Arc<str>>,
     key_lengths: BTreeSet<usize>,
     pub tenants: HashMap<Arc<str>, Settings>,
     pub next_terms: HashMap<TenantTag, Term>,
@@ -183,12 +185,12 @@ pub fn parse(path: &Path, read: Result<Vec<u8>, String>) -> anyhow::Result<Listi
 }
 
 /// A mistake in the file. It quotes nothing from the file, since a misplaced key could be anywhere.
-struct Fault {
+pub(super) struct Fault {
     offset: usize,
     problem: String,
 }
 
-fn fault<T>(at: &Spanned<T>, problem: &str) -> Fault {
+pub(super) fn fault<T>(at: &Spanned<T>, problem: &str) -> Fault {
     Fault { offset: at.span().start, problem: problem.to_owned() }
 }
 
@@ -309,11 +311,10 @@ impl Reader<'_> {
         });
         let mut hashes = Vec::with_capacity(keys.len());
         for key in keys {
-            let (secret, name) = key_and_name(key)?;
-            let hash = hash(secret.as_bytes());
+            let Key { hash, name, length } = Key::read(key)?;
             listing.key_names.extend(name.map(|name| (hash, name.into())));
             hashes.push(hash);
-            listing.key_lengths.insert(secret.len());
+            listing.key_lengths.insert(length);
             if listing.keys.insert(hash, tenant.clone()).is_some() {
                 return Err(fault(key, "this key is listed twice; a key names one tenant"));
             }
@@ -330,28 +331,6 @@ impl Reader<'_> {
         place.insert(settings);
         Ok(())
     }
-}
-
-fn key_and_name<'a>(key: &'a Spanned<DeValue<'a>>) -> Result<(&'a str, Option<&'a str>), Fault> {
-    let (secret, name) = match key.get_ref() {
-        DeValue::Table(table) => {
-            let [secret, name] = ["key", "name"].map(|it| table.get(it)?.get_ref().as_str());
-            // A name goes into the log.
-            let is_safe = |(secret, name): (&str, &str)| !name.is_empty() && !name.contains(secret);
-            if table.len() != 2 || !secret.zip(name).is_some_and(is_safe) {
-                let form = r#"{ key = "KEY", name = "NAME" }"#;
-                return Err(fault(
-                    key,
-                    &format!("expected {form}, with a name that hides the key"),
-                ));
-            }
-            (secret, name)
-        }
-        other => (other.as_str(), None),
-    };
-    let unsendable =
-        || fault(key, "a key must be a quoted string of ASCII characters, without spaces");
-    Ok((secret.filter(|it| is_sendable(it)).ok_or_else(unsendable)?, name))
 }
 
 /// Only the ratios of weights have a meaning, but the scheduler's thresholds suit a weight of 1. So
@@ -471,11 +450,6 @@ fn number(value: &DeValue<'_>) -> Option<f32> {
         _ => return None,
     };
     positive(&text).ok()
-}
-
-/// Whether a client could put `key` in an `Authorization` header.
-fn is_sendable(key: &str) -> bool {
-    !key.is_empty() && key.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
 #[cfg(test)]

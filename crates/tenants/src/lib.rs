@@ -6,6 +6,7 @@ mod absence;
 pub mod file;
 mod grant;
 pub mod id_from;
+pub mod key;
 mod presence;
 mod purging;
 mod reading;

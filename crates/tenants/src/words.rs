@@ -10,6 +10,7 @@ use quillpath_core::KeyHash;
 use toml::de::DeValue;
 
 use super::file::{Listing, hash};
+use super::key::parse_hash;
 
 /// People comment keys out as in other languages too, which is why the file is not valid.
 const COMMENTS: [(&str, &str); 5] =
@@ -35,6 +36,7 @@ pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
         } else {
             let (word, length) = string(rest).unwrap_or_else(|| bare_word(rest));
             missing.remove(&hash(word.as_bytes()));
+            parse_hash(&word).map(|it| missing.remove(&it));
             rest = &rest[length..];
         }
     }
@@ -121,6 +123,15 @@ mod tests {
         ] {
             let text = format!("[tenants.acme]\nkeys = {keys}{Z}");
             assert_eq!(revoked_by(text.as_bytes()), ["a1"], "{keys}");
+        }
+    }
+
+    #[test]
+    fn a_hash_keeps_its_key_unless_it_is_in_a_comment() {
+        let item = format!("{{ sha256 = '{}' }}", hex::encode(hash(b"a1")));
+        for (keys, gone) in [(format!("[{item}, 'a.2'"), 0), (format!("['a.2'] # {item}"), 1)] {
+            let text = format!("[tenants.acme]\nkeys = {keys}{Z}");
+            assert_eq!(revoked_by(text.as_bytes()), ["a1"][..gone], "{keys}");
         }
     }
 

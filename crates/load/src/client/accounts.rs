@@ -40,7 +40,11 @@ struct Keys {
 #[serde(untagged)]
 enum Key {
     Plain(String),
-    Named { key: String },
+    Named {
+        key: String,
+    },
+    /// Such as a hash, which cannot be sent.
+    Other {},
 }
 
 impl Accounts {
@@ -90,12 +94,20 @@ fn read(path: &Path) -> anyhow::Result<Vec<Account>> {
     })?;
     let mut accounts = Vec::new();
     for (name, Keys { keys }) in file.tenants {
-        if let Some(Key::Plain(key) | Key::Named { key }) = keys.first() {
+        let plain = keys.iter().find_map(|it| match it {
+            Key::Plain(key) | Key::Named { key } => Some(key),
+            Key::Other {} => None,
+        });
+        if let Some(key) = plain {
             accounts
                 .push(Account { tenant: Tenant::new(&name), authorization: Some(bearer(key)?) });
         }
     }
-    ensure!(!accounts.is_empty(), "no tenant has a key");
+    ensure!(
+        !accounts.is_empty(),
+        "no tenant has a key in plain text, and a hash cannot be sent; write a file with \
+         [tenants.NAME] and keys = [\"KEY\"] for each tenant to send as"
+    );
     Ok(accounts)
 }
 

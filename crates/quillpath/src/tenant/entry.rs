@@ -2,6 +2,7 @@
 
 use quillpath_core::{Fingerprint, KeyHash, TenantId};
 use quillpath_tenants::file::hash;
+use quillpath_tenants::key::{SHA256, hash_of_item};
 use toml_edit::{Array, ArrayOfTables, InlineTable, Item, RawString, TableLike, Value, value};
 
 /// So much of a key's hash stands for it in `outgoing`.
@@ -30,10 +31,7 @@ impl<'a> Entry<'a> {
 
     /// In a list of several lines it gets its own, after any comment on the last key.
     pub fn push_key(&mut self, key: &str, name: Option<&str>) {
-        let key = match name {
-            Some(name) => InlineTable::from_iter([("key", key), ("name", name)]).into(),
-            None => Value::from(key),
-        };
+        let key = hashed(hash(key.as_bytes()), name);
         let keys = self.keys();
         let mut tail = String::new();
         if let Some(last) = keys.iter_mut().last() {
@@ -69,6 +67,17 @@ impl<'a> Entry<'a> {
                 let comments = [before, after].into_iter().filter(has_comment);
                 keys.set_trailing(String::from_iter(comments.chain([text(Some(keys.trailing()))])));
             }
+        }
+    }
+
+    /// Puts each plain key's hash in its place.
+    pub fn hash_keys(&mut self) {
+        for key in self.keys().iter_mut() {
+            let field = |name| key.as_inline_table()?.get(name)?.as_str();
+            let Some(plain) = key.as_str().or(field("key")) else { continue };
+            let mut new = hashed(hash(plain.as_bytes()), field("name"));
+            *new.decor_mut() = key.decor().clone();
+            *key = new;
         }
     }
 
@@ -140,8 +149,12 @@ fn as_list(tables: &ArrayOfTables) -> Array {
 }
 
 fn hash_of(key: &Value) -> Option<KeyHash> {
-    let secret = key.as_inline_table().map_or(Some(key), |named| named.get("key"))?;
-    Some(hash(secret.as_str()?.as_bytes()))
+    hash_of_item(&key.clone().decorated("", "").to_string())
+}
+
+fn hashed(key: KeyHash, name: Option<&str>) -> Value {
+    let name = name.map(|name| ("name", name.to_owned()));
+    InlineTable::from_iter([(SHA256, hex::encode(key))].into_iter().chain(name)).into()
 }
 
 fn mark(key: &KeyHash) -> String {

@@ -6,6 +6,7 @@ use std::io::{Write, stdout};
 use anyhow::{Context, Result, ensure};
 use quillpath_core::{IdBasis, KeyHash, TenantId, Term};
 use quillpath_tenants::id_from::id_source;
+use quillpath_tenants::key::parse_hash;
 use quillpath_tenants::{KEY_BYTES, KEY_PREFIX, file};
 
 use super::entry::Entry;
@@ -38,7 +39,7 @@ pub struct Rotation {
 pub struct Revocation {
     #[command(flatten)]
     tenant: Named,
-    /// The key, or a name, which stands for all keys of that name
+    /// The key, its hash, or a name, which stands for all keys of that name
     key: String,
     /// Also end the open requests of the tenant's revoked keys
     #[arg(long)]
@@ -175,10 +176,11 @@ impl<'a> Ring<'a> {
         self.keys.iter().copied().filter(|key| self.name_of(key) == Some(name)).collect()
     }
 
-    /// The text is a key, or else a key's name.
+    /// The text is a key or its hash, or else a key's name.
     fn chosen_by(&self, text: &str) -> Result<Vec<KeyHash>> {
-        let key = file::hash(text.as_bytes());
-        let chosen = if self.keys.contains(&key) { vec![key] } else { self.called(text) };
+        let mut meant = [file::hash(text.as_bytes())].into_iter().chain(parse_hash(text));
+        let key = meant.find(|it| self.keys.contains(it));
+        let chosen = key.map_or_else(|| self.called(text), |it| vec![it]);
         ensure!(!chosen.is_empty(), "that is not one of {:?}'s keys, or their names", self.name);
         Ok(chosen)
     }

@@ -77,6 +77,8 @@ pub enum Command {
         #[arg(long)]
         yes: bool,
     },
+    /// Replace each plain key in the file with its hash. The keys and the caches stay
+    Hash(File),
     /// Print each tenant's name, id, number of keys and term
     List(File),
     /// Check the file as `up` would
@@ -117,6 +119,7 @@ pub async fn run(command: Command) -> Result<()> {
             removal::remove(&tenant, &routers, keep_entry).await
         }
         Command::Prune { file, routers, yes } => prune(&file.path, &routers, yes).await,
+        Command::Hash(file) => hash(&file.path),
         Command::List(file) => list(&read(&file.path)?),
         Command::Check(file) => check(&file.path),
         Command::Migrate { file, from } => migrate(&file.path, &from),
@@ -157,6 +160,17 @@ async fn prune(path: &Path, routers: &RouterArgs, is_sure: bool) -> Result<()> {
         true => names::prune(routers, leftovers.iter().map(|it| it.tag).collect()).await,
         false => print(["Add --yes to erase these."]),
     }
+}
+
+fn hash(path: &Path) -> Result<()> {
+    let file = LockedFile::open(path)?;
+    ensure!(
+        file.listing.telling.is_empty(),
+        "these tenants have a key whose name holds another key, so change that name first: {}",
+        some_of(&file.listing.telling)
+    );
+    let text = text::edit_all(&file.text, |entry| entry.hash_keys())?;
+    file.replace(&text)
 }
 
 fn list(listing: &Listing) -> Result<()> {

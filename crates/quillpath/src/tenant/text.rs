@@ -160,7 +160,11 @@ mod tests {
             entry.revoke(&Vec::from_iter(revoked.iter().map(|it| hash(it.as_bytes()))));
             entry.set("id", "7");
         };
-        edit_one(text, "acme", rotate).unwrap()
+        shortened(edit_one(text, "acme", rotate).unwrap())
+    }
+
+    fn shortened(text: String) -> String {
+        text.replace(&format!("{{ sha256 = \"{}\" }}", hex::encode(hash(b"new"))), "\"new\"")
     }
 
     #[test]
@@ -213,7 +217,8 @@ mod tests {
             ("# a\r\n", format!("# a\n\n{entry}").replace('\n', "\r\n")),
             ("tenants = {}\n", "tenants = { \"a b\" = { keys = [\"new\"] } }\n".to_owned()),
         ] {
-            assert_eq!(add(old, "a b", |entry| entry.push_key("new", None)).unwrap(), new);
+            let added = add(old, "a b", |entry| entry.push_key("new", None)).unwrap();
+            assert_eq!(shortened(added), new);
         }
     }
 
