@@ -3,6 +3,7 @@
 import itertools
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import prompt_of
@@ -91,6 +92,29 @@ def test_a_stream_that_its_client_resumes_where_it_is_cold_goes_ahead_of_new_wor
                 promise(resumed.is_whole, resumed.body)
         finally:
             router.kill()
+
+
+def test_an_overload_sheds_none_of_the_streams_that_resume_together(nodes):
+    """As when a router dies. They are four seconds of work, so all can keep their deadline."""
+
+    def open_conversation():
+        statuses.add(ask(router, prompt_of(next(seeds), 6000), max_tokens=1).status)
+        time.sleep(0.3)
+
+    def resume(prompt, start):
+        return ask(router, prompt, stream=True, headers={"last-event-id": start.events[0][1]})
+
+    router, worker, seeds, statuses = nodes.router(), nodes.worker(), itertools.count(), set()
+    nodes.ready()
+    prompts = [prompt_of(f"resumed {it}", 2000) for it in range(30)]
+    starts = [ask(router, it, stream=True, on_event=lambda _: True) for it in prompts]
+    eventually(lambda: not metric(worker, "worker_open_jobs"), "the jobs to end")
+    worker.call("/reset_prefix_cache", b"")
+    with repeating(*[open_conversation] * 60), ThreadPoolExecutor(len(prompts)) as clients:
+        eventually(lambda: 429 in statuses, "an overload")
+        rests = list(clients.map(resume, prompts, starts))
+        router.kill()
+    assert [it.body for it in rests if not it.is_whole] == []
 
 
 def ask_as_a_flood_begins(nodes, pool, engines, tokens):

@@ -157,7 +157,7 @@ impl<B: Backend> Service<B> {
         Received { bytes, patience, .. }: Received,
         room: &mut Reservation,
     ) -> Result<(Asked, Prompt), ApiError> {
-        if patience.extra.is_zero() && self.backend.turns_away(&grant.tenant) {
+        if patience.may_be_shed() && self.backend.turns_away(&grant.tenant) {
             return Err(RefusalKind::Congestion.into());
         }
         let (account, id, is_codex) = (room.account.clone(), head.answer_id, head.is_codex);

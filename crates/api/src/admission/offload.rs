@@ -61,6 +61,11 @@ impl Patience {
     pub fn usual() -> Self {
         Self { since: Instant::now(), extra: Duration::ZERO, ask: Ask::default() }
     }
+
+    /// Whether an overload may refuse it before its deadline. A resumed stream has been accepted.
+    pub fn may_be_shed(&self) -> bool {
+        self.extra.is_zero() && !self.ask.is_turn
+    }
 }
 
 /// The turns of all tenants together: twice what one may have, so that one never takes the last.
@@ -168,7 +173,9 @@ impl Turns {
             }
             let Patience { since, extra, .. } = patience;
             let is_late = since.elapsed() + admission::Line::PATIENCE >= DEADLINE + extra;
-            if is_late || extra.is_zero() && waiting.lock().is_shed(self.lines.now(), place.1) {
+            if is_late
+                || patience.may_be_shed() && waiting.lock().is_shed(self.lines.now(), place.1)
+            {
                 return Err(self.refuse(line));
             }
         }
@@ -191,9 +198,9 @@ impl Turns {
     }
 
     /// Whether the tenant is sending more than the router can let in, and this request is not spared.
-    pub fn is_in_flood(&self, Patience { extra, ask, .. }: Patience) -> bool {
+    pub fn is_in_flood(&self, patience: Patience) -> bool {
         let is_shed = self.refused_at.lock().is_some_and(|at| at.elapsed() < FLOOD_INTAKE);
-        is_shed && extra.is_zero() && !ask.is_turn
+        is_shed && patience.may_be_shed()
     }
 
     fn refuse(&self, line: Line) -> ApiError {
@@ -263,11 +270,13 @@ mod tests {
     use super::*;
 
     /// The refusals of 60 requests a second for 4 s, in a line that passes 40.
-    async fn refusals(extra: Duration) -> usize {
+    async fn refusals(extra: Duration, is_resumed: bool) -> usize {
         let turns = &Lines::new(1).turns(TenantTag(1));
         let request = |number| async move {
             tokio::time::sleep(Duration::from_secs(number) / 60).await;
-            let _turn = turns.take(Line::Entry, Patience { extra, ..Patience::usual() }).await?;
+            let ask = Ask { is_turn: is_resumed, ..Ask::default() };
+            let _turn =
+                turns.take(Line::Entry, Patience { extra, ask, ..Patience::usual() }).await?;
             tokio::time::sleep(Duration::from_millis(200)).await;
             Ok::<_, ApiError>(())
         };
@@ -276,9 +285,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_line_that_keeps_growing_refuses_all_but_a_tenant_that_may_wait_longer() {
-        assert!((40..=80).contains(&refusals(Duration::ZERO).await));
-        assert_eq!(refusals(Duration::from_secs(1)).await, 0);
+    async fn a_line_that_keeps_growing_refuses_all_but_patient_tenants_and_resumed_streams() {
+        assert!((40..=80).contains(&refusals(Duration::ZERO, false).await));
+        assert_eq!(refusals(Duration::from_secs(1), false).await, 0);
+        assert_eq!(refusals(Duration::ZERO, true).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -182,3 +182,13 @@ async fn the_log_has_each_requests_counts_and_neither_its_prompt_nor_its_key() {
     assert!(refused["tenant"] == "default" && refused["cause"] == "no_worker");
     assert!(!text.contains("private"));
 }
+
+#[tokio::test]
+async fn a_router_that_turns_new_work_away_unread_still_resumes_a_stream() {
+    let (router, body) = (Router::start(Script::Whole), completion(json!({"stream": true})));
+    let events = router.post(COMPLETIONS, &[], &body).await.events();
+    *router.fleet.is_congested.lock() = true;
+    assert_eq!(router.post(COMPLETIONS, &[], &body).await.status, 429);
+    let rest = router.post(COMPLETIONS, &[("last-event-id", &events[1].0)], &body).await;
+    assert_eq!(rest.status, 200);
+}

@@ -55,6 +55,7 @@ struct Fleet {
     script: Mutex<Script>,
     is_empty: Mutex<bool>,
     is_catching_up: Mutex<bool>,
+    is_congested: Mutex<bool>,
     gate: CancellationToken,
     /// Cloned by each request in flight.
     in_flight: Arc<()>,
@@ -87,6 +88,10 @@ impl Backend for Fleet {
 
     fn is_ready(&self) -> bool {
         !*self.is_empty.lock() && !*self.is_catching_up.lock()
+    }
+
+    fn turns_away(&self, _: &Tenant) -> bool {
+        *self.is_congested.lock()
     }
 
     async fn start(&self, request: Request) -> Result<Scripted, Refusal> {

@@ -228,7 +228,7 @@ impl Ticket {
     }
 
     /// A stream that its client resumes is a turn, however little of it is cached. Only the client
-    /// vouches for that, so it gets no more than any conversation would, within its tenant's share.
+    /// vouches for that, so it ranks no higher than any conversation would, within its tenant's share.
     pub fn resuming(self, is_resumed: bool) -> Self {
         if is_resumed {
             self.door.0.lock().entries[self.key].is_resumed = true;

@@ -189,6 +189,7 @@ impl Request {
             ticket.decline(now);
         }
         let is_new = self.head.is_none();
+        let may_be_shed = is_new && !self.is_resumed && self.demands.extra_wait.is_zero();
         let has_fallback = self.demands.needs.as_ref().is_some_and(Needs::has_fallback);
         let grace_ends = self.waiting_since.max(self.woke).max(self.relinked) + WORKER_GRACE;
         let pause_s = match obstacle {
@@ -200,7 +201,7 @@ impl Request {
             }
             Obstacle::NoWorker | Obstacle::Stranded => 0.0,
             Obstacle::Credit => f32::MAX,
-            _ if ticket.hold(now) && is_new && self.demands.extra_wait.is_zero() => {
+            _ if ticket.hold(now) && may_be_shed => {
                 return Some(Output::Refuse(Refusal::Shed(obstacle)));
             }
             // The queue shortens as fast as the wait that the request will accept grows.
