@@ -55,3 +55,21 @@ The first run refused 11% at 35,000 a second, with 21 routers. It said little of
 Since the second, workers report through a relay, slow links stay open, routers hold their streams when credit is short, and a chat costs a router less. On one machine, 2,400 workers and 24 routers run out of cores in the warm-up, so it cannot say whether that is enough.
 **Does the fleet now hold 40,000 a second, and recover from faults at that rate? If not, what gives way?** We take 32 routers, at 1,250 chats each, with HTTP/2 and affinity, and 40 machines for workers.
 The generators do not follow weights. Each shares its router's machine, so passing a chat on would cost that machine about as much, in the tunnels, as serving it.
+
+## The question for the fourth run
+
+The third refused 0.7 to 2.1%, nearly all at routers whose hosts withheld cores, and its tokens were too old.
+**Do 40,000 a second hold once generators follow weights? And do old tokens come from routers, from workers, or from the machines themselves?** Only shared hosts starve a machine in that way.
+
+**Where the generators go.** The third run's tunnels took 2.6 ms for 53 packets, or about 25 µs a packet at each end. Between machines, a chat's body and batches would be about 18 packets and 176 KB. We guess 0.65 ms at each end.
+
+| Generators | A router's machine, for each chat | Further cores | A starved machine can pass on |
+|---|---|--:|---|
+| Beside the routers | 0.6 ms for the generator | 0 | About half of what a chat costs it |
+| On machines of their own | 0.65 ms for the tunnel | About 100, for 50 that are busy | All of it. But a starved generator's machine can pass on nothing |
+| On the workers' machines | The same | 0 | All of it. But workers get less slack, and a worker's stall ages the rest of its streams |
+
+So moving them saves a router's machine nothing, and adds machines that can stall. They stay, and the cores go to four more routers.
+What a router passes on goes to only six others. A connection writes at most once in 5 ms, so spread over 35 routers nearly every batch would be a packet of its own, which would cost as much as serving the chat.
+
+**A small run first.** Four routers and 300 workers, on 76 cores, check that guess: after a router is killed, its generator passes on everything. They also try the new probes on real machines.

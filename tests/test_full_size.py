@@ -14,7 +14,7 @@ def rehearse(tmp_path, *flags):
 
 @pytest.mark.long
 def test_one_command_on_each_host_plays_every_step_and_checks_every_answer(tmp_path):
-    result = rehearse(tmp_path, "--steps=30/12/freeze+router+store,30/6")
+    result = rehearse(tmp_path, "--steps=30/12/freeze+router+store,30/6,30/6/last=2")
     assert result.returncode == 0, result.stderr
     summary = json.loads(result.stdout.splitlines()[-1])
     assert (summary["fast_tiers"], summary["wrong"]) == ("full", 0)
@@ -26,6 +26,10 @@ def test_one_command_on_each_host_plays_every_step_and_checks_every_answer(tmp_p
     # The router that was killed is back, so its own generator has no need of the other.
     assert sound["resends"] == 0
     assert all(sound["costs"]["hosts"][it]["router"] > 0 for it in report["cast"]["routers"])
+    delays = sound["costs"]["delays"]
+    assert delays["tokens"]["tokens"] == 200 * sound["answered"]
+    assert delays["tokens_by"]["router"].keys() == {*report["cast"]["routers"]}
+    assert delays["tokens_by"]["worker"].keys() == {*report["cast"]["workers"]}
 
 
 def test_an_error_on_one_host_ends_the_run_on_all(tmp_path):

@@ -1,23 +1,22 @@
 """One `quillpath load`, which is told when to warm up and when to start each step."""
 
-import re
+import json
 import subprocess
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from board import Failed
 from cluster import binary
-
-ENDING = re.compile(r"step \d+: (\d+) answered, (\d+) refused and (\d+) failed")
-WAITS = re.compile(r"(\S+) s at p90 and (\S+) s at p99")
 
 
 class Generator:
     def __init__(self, flags: list[str], log: Path, deadline: float) -> None:
         argv = [binary(), "load", *flags, "--start-times=/dev/stdin"]
-        pipe, nowhere = subprocess.PIPE, subprocess.DEVNULL
-        self.process = subprocess.Popen(argv, stdin=pipe, stdout=nowhere, stderr=pipe, text=True)
+        pipe = subprocess.PIPE
+        with log.with_suffix(".txt").open("w") as own:
+            self.process = subprocess.Popen(argv, stdin=pipe, stdout=own, stderr=pipe, text=True)
         self.said: list[str] = []
         self.deadline, self.lines_given = deadline, 0
         self.reader = threading.Thread(target=self.listen, args=[log], daemon=True)
@@ -37,8 +36,11 @@ class Generator:
             if len(lines := [it for it in self.said if it.startswith(start)]) >= times:
                 return lines[-1]
             if has_ended or time.monotonic() > self.deadline:
-                raise Failed(f"the generator has not said `{start}`, but {self.said[-3:]}")
+                raise Failed(f"the generator has not said `{start}`, but {self.last_words()}")
             time.sleep(0.05)
+
+    def last_words(self) -> list[str]:
+        return [it[:200] for it in self.said[-3:]]
 
     def tell(self, line: object) -> None:
         print(line, file=self.process.stdin, flush=True)
@@ -49,16 +51,8 @@ class Generator:
         self.tell("warm")
         self.wait_for("waiting for", self.lines_given + 1)
 
-    def ending(self, step: int) -> dict[str, int]:
-        counts = ENDING.match(self.wait_for(f"step {step}:"))
-        assert counts
-        return dict(zip(["answered", "refused", "failed"], map(int, counts.groups()), strict=True))
-
-    def waits(self, step: int) -> list[float]:
-        """The extra wait at p90 and p99."""
-        waits = WAITS.search(self.wait_for(f"step {step}:"))
-        assert waits
-        return [min(float(it), 999) for it in waits.groups()]
+    def seen(self, step: int) -> dict[str, Any]:
+        return dict(json.loads(self.wait_for(f"step {step}:").partition(":")[2]))
 
     def finish(self) -> None:
         """It checks its answers, and saves its records."""

@@ -2,6 +2,8 @@
 
 import argparse
 import contextlib
+import functools
+import gzip
 import hashlib
 import json
 import math
@@ -20,6 +22,7 @@ from board import Board, Failed
 from cluster import binary, request
 from generator import Generator
 from plan import FROZEN_SHARE, Cast, Step
+from probes import Probes
 from stages import receiving
 from watch import Watch, keep_awake
 
@@ -30,6 +33,7 @@ NOTICE_S = 3
 #: Before the first step, one generator also asks every worker how full it is.
 WORKERS_ASKED_A_SECOND = 300
 PROFILE_S = 10
+KEPT_LOG_BYTES = 2 << 20
 
 
 def derive(secret: str, purpose: str) -> str:
@@ -54,17 +58,29 @@ class Host(contextlib.ExitStack):
         self.ended: float | None = None
         self.counted = Counter[str]()
         self.callback(self.stop_nodes)
-        # A router's host is busy anyway, and carries less with this.
-        is_kept_awake = args.keep_awake and self.me in cast.workers + cast.stores
-        for core in os.sched_getaffinity(0) if is_kept_awake else []:
-            spinner = multiprocessing.get_context("spawn").Process(target=keep_awake, args=[core])
-            spinner.start()
-            self.callback(spinner.kill)
+        self.spinners = self.enter_context(contextlib.ExitStack())
+        self.is_awake = False
+        self.apply({})
+        peers = cast.workers if self.me in cast.routers + cast.generators else cast.routers
+        self.probes = self.enter_context(Probes(self.me, peers))
         for name in ("cluster", "block", "admin"):
             (self.dir / name).write_text(derive(args.secret, name))
         names = (f"tenant-{number}" for number in range(args.workers))
         entries = (f'[tenants.{it}]\nkeys = ["sk-{derive(args.secret, it)}"]\n' for it in names)
         (self.dir / "tenants").write_text("".join(entries))
+
+    def apply(self, settings: dict[str, str]) -> None:
+        cast = self.cast
+        hosts = {"nodes": cast.workers + cast.stores, "all": [*cast.playing]}
+        is_awake = self.me in hosts.get(settings.get("awake", self.args.keep_awake), [])
+        if not is_awake:
+            self.spinners.close()
+        # A virtual machine that uses every core passes its quota, and is stopped for 10 ms in 100.
+        for core in sorted(os.sched_getaffinity(0))[1:] if is_awake and not self.is_awake else []:
+            spinner = multiprocessing.get_context("spawn").Process(target=keep_awake, args=[core])
+            spinner.start()
+            self.spinners.callback(spinner.kill)
+        self.is_awake = is_awake
 
     def up_flags(self) -> list[str]:
         args, cast, is_store = self.args, self.cast, self.me in self.cast.stores
@@ -131,30 +147,41 @@ class Host(contextlib.ExitStack):
         if self.me in cast.playing:
             board.post("nodes", self.nodes)
         if self.me in cast.generators:
-            nodes = [it for part in board.read("nodes", len(cast.playing)).values() for it in part]
-            (self.dir / "cluster.json").write_text(json.dumps({"nodes": nodes}))
-        self.settle("started")
+            (self.dir / "cluster.json").write_text(json.dumps({"nodes": self.fleet}))
+
+    @functools.cached_property
+    def fleet(self) -> list[dict[str, Any]]:
+        parts = self.board.read("nodes", len(self.cast.playing)).values()
+        return [it for part in parts for it in part]
 
     def admin(self, node: dict[str, Any], path: str) -> str:
         token = {"authorization": f"Bearer {derive(self.args.secret, 'admin')}"}
         return request(node["admin"] + path, headers=token).text
 
-    def settle(self, topic: str) -> None:
-        """Waits until every router credits every worker and store."""
-        wanted, live = self.args.workers + STORES_A_HOST * len(self.cast.stores), 0
-        while self.me in self.cast.routers and live < wanted:
-            time.sleep(0.5)
-            # This raises an error if another host has failed.
-            self.board.read(topic, 0)
-            if time.monotonic() > self.board.deadline:
-                raise Failed(f"this router credits only {live} of {wanted} nodes")
-            with contextlib.suppress(OSError, ValueError, KeyError):
-                nodes = json.loads(self.admin(self.nodes[0], "/status"))["nodes"]
-                live = sum(it["state"] == "live" and it["role"] != "router" for it in nodes)
+    def settle(self, topic: str, at_most_s: float) -> list[str]:
+        """Waits until every router credits every worker and store. Gives those that some do not."""
         if self.me in self.cast.routers:
+            missing = wanted = {it["name"] for it in self.fleet if it["role"] != "router"}
+            enough = time.monotonic() + at_most_s
+            while missing and time.monotonic() < enough:
+                time.sleep(0.5)
+                # This raises an error if another host has failed.
+                self.board.read(topic, 0)
+                with contextlib.suppress(OSError, ValueError, KeyError):
+                    nodes = json.loads(self.admin(self.nodes[0], "/status"))["nodes"]
+                    missing = wanted - {it["name"] for it in nodes if it["state"] == "live"}
             self.ended = time.time()
-            self.board.post(topic)
-        self.board.read(topic, len(self.cast.routers))
+            self.board.post(topic, sorted(missing))
+        notes = self.board.read(topic, len(self.cast.routers))
+        lacked = Counter(it for names in notes.values() for it in names)
+        for node in self.nodes:
+            if 2 * lacked[node["name"]] > len(notes):
+                self.keep_log(node, topic)
+        return [f"{name} at {count} routers" for name, count in lacked.most_common()]
+
+    def keep_log(self, node: dict[str, Any], when: str) -> None:
+        kept = Path(node["log"]).read_bytes()[-KEPT_LOG_BYTES:]
+        (self.args.out / f"{node['name']}-{when}.log.gz").write_bytes(gzip.compress(kept))
 
     def end_phase(self, name: str, began: float, until: float = math.inf, **more: object) -> None:
         """Posts when this host finished its part, and what it did and used meanwhile."""
@@ -170,7 +197,10 @@ class Host(contextlib.ExitStack):
         if self.me in urls:
             # On loopback it calls from many addresses, and so finds free ports quickly.
             urls[self.me] = "http://127.0.0.1:8000"
-        own = [urls.pop(it) for it in ([self.me] if self.me in urls else cast.routers)]
+        own = [urls[it] for it in ([self.me] if self.me in urls else cast.routers)]
+        # The first few take what its own passes on, so each has other ones first.
+        place = cast.routers.index(self.me) if self.me in urls else 0
+        spares = [urls[it] for it in cast.routers[place:] + cast.routers[:place]]
         flags = {
             "cluster": self.dir / "cluster.json",
             "url": ",".join(own),
@@ -186,7 +216,7 @@ class Host(contextlib.ExitStack):
             "records": self.dir / "records",
         }
         words = [f"--{name}={value}" for name, value in flags.items()]
-        words += [f"--spare-url={it}" for it in urls.values()] + args.load
+        words += [f"--spare-url={it}" for it in spares if it not in own] + args.load
         self.generator = Generator(words, args.out / "load.log", self.board.deadline)
         self.callback(self.generator.process.kill)
         self.watch.pids.append(("generator", self.generator.process.pid))
@@ -228,19 +258,23 @@ class Host(contextlib.ExitStack):
     def play(self, number: int, step: Step, start: int) -> float:
         """Gives the share of the fleet's requests that got no answer."""
         self.counted, self.ended = self.counts(), None
-        (frozen, killed), waits = self.victims(step), []
+        (frozen, killed), seen = self.victims(step), None
+        time.sleep(max(0, start - time.time()))
+        self.probes.take()
         time.sleep(max(0, start + step.fault_second - time.time()))
         for nodes, how in [(frozen, signal.SIGSTOP), (killed, signal.SIGKILL)]:
             for node in nodes:
                 os.kill(node["pid"], how)
         self.profile(number)
         time.sleep(max(0, start + step.seconds + 0.2 - time.time()))
+        probes = self.probes.take()
         if self.generator:
-            self.board.post(f"ended-{number}", self.generator.ending(number))
-            self.ended, waits = time.time(), self.generator.waits(number)
+            seen, self.ended = self.generator.seen(number), time.time()
+            counts = {it: seen[it] for it in ("answered", "refused", "failed")}
+            self.board.post(f"ended-{number}", counts)
         notes = self.board.read(f"ended-{number}", len(self.cast.generators))
         endings = sum(map(Counter, notes.values()), Counter[str]())
-        self.end_phase(f"step-{number}", start, start + step.seconds, waits=waits)
+        self.end_phase(f"step-{number}", start, start + step.seconds, seen=seen, probes=probes)
         self.revive(frozen, killed)
         return 1 - endings["answered"] / max(1, endings.total())
 
@@ -266,8 +300,12 @@ class Host(contextlib.ExitStack):
 
     def finish(self) -> None:
         """The nodes go first, so that the check of the answers has every core."""
+        for node in self.nodes * (self.me in self.cast.routers):
+            self.keep_log(node, "end")
         self.stop_nodes()
-        (self.args.out / "samples.json").write_text(json.dumps(self.watch.samples))
+        self.spinners.close()
+        samples = json.dumps(self.watch.samples).encode()
+        (self.args.out / "samples.json.gz").write_bytes(gzip.compress(samples))
         for data in self.dir.glob("*.perf"):
             with (self.args.out / f"{data.stem}.profile").open("w") as text:
                 argv = [self.args.perf, "report", "--stdio", "--sort=comm,sym", f"-i{data}"]
@@ -275,6 +313,6 @@ class Host(contextlib.ExitStack):
         if self.generator:
             self.generator.finish()
             if not (records := self.dir / "records").exists():
-                raise Failed(f"the generator saved no records: {self.generator.said[-3:]}")
+                raise Failed(f"the generator saved no records: {self.generator.last_words()}")
             self.board.post_file("records", records)
             self.board.post("checked")

@@ -24,6 +24,8 @@ from watch import survey
 
 #: A host that has frozen must not cost the others' results.
 STRAGGLERS_S = 5
+#: Nor must a node that stays silent. Routers get this long to credit all, and longer after a start.
+SETTLE_S, SETTLE_STARTED_S = 8, 40
 
 
 def rehearse(args: argparse.Namespace) -> int:
@@ -40,6 +42,10 @@ def rehearse(args: argparse.Namespace) -> int:
         return max(abs(it.wait()) for it in runs)
 
 
+def few(names: list[str]) -> str:
+    return ", ".join(names[:5]) + f" and {len(names) - 5} more" * (len(names) > 5)
+
+
 class Lead:
     """What the first host does besides its own part."""
 
@@ -50,6 +56,8 @@ class Lead:
         self.cast, self.surveys = cast, surveys
         self.phases: dict[str, Any] = {}
         self.seconds: dict[str, int] = {}
+        self.settings: list[dict[str, str]] = []
+        self.missing: dict[str, list[str]] = {}
         losses = {it: f"{surveys[it]['stolen_share']:.0%} stolen" for it in cast.left_out}
         self.reach("surveyed", f"left out: {losses}")
 
@@ -60,7 +68,14 @@ class Lead:
 
     def so_far(self) -> dict[str, Any]:
         hosts = {"cast": dataclasses.asdict(self.cast), "surveys": self.surveys}
-        return hosts | {"stages_s": self.seconds, "phases": self.phases}
+        course = {"stages_s": self.seconds, "settings": self.settings, "missing": self.missing}
+        return hosts | course | {"phases": self.phases}
+
+    def settle_on(self, number: int, step: plan.Step) -> None:
+        amend = self.args.amend
+        amended = plan.settings(amend.read_text()) if amend and amend.exists() else {}
+        self.settings.append(step.settings | amended)
+        self.board.post(f"settings-{number}", self.settings[-1])
 
     def note_phase(self, name: str, began: float, news: str = "") -> None:
         notes = self.board.read(f"phase-{name}", len(self.cast.playing), STRAGGLERS_S)
@@ -83,7 +98,11 @@ class Lead:
                 step["recovery_s"] = recovery_seconds(step["timeline"], planned.fault_second)
         (args.out / "report.json").write_text(json.dumps(whole))
         print_table(report.HEADINGS + [report.row(planned, step) for planned, step, _ in played])
+        for planned, step, _ in played:
+            if planned.faults:
+                print_table(report.recovery(planned, step))
         for line in [
+            *(f"not credited at `{when}`: {few(it)}" for when, it in self.missing.items()),
             *whole["warnings"],
             *(f"{n} failed: {it}" for it, n in whole["failures"].items()),
         ]:
@@ -109,22 +128,43 @@ def take_part(args: argparse.Namespace, board: Board) -> int:
             if lead:
                 lead.note_phase(name, began)
 
+        def settle(topic: str, at_most_s: float) -> None:
+            if (missing := host.settle(topic, at_most_s)) and lead:
+                lead.missing[topic] = missing
+                lead.reach(topic, f"not credited: {few(missing)}")
+
+        def play_steps(began: float) -> None:
+            for number, step in enumerate(args.steps, 1):
+                if lead:
+                    lead.settle_on(number, step)
+                [settings] = board.read(f"settings-{number}", 1).values()
+                if number > int(settings.get("last", number)):
+                    return
+                host.apply(settings)
+                start = host.warm(number)
+                if number == 1:
+                    end_phase("warm-up", began)
+                unanswered = host.play(number, step, start)
+                if lead:
+                    news = f"{step.rate} a second, {settings}: {unanswered:.3%} unanswered"
+                    lead.note_phase(f"step-{number}", start, news)
+                if unanswered > args.give_up or number == len(args.steps):
+                    return
+                settle(f"settled-{number}", SETTLE_STARTED_S if step.faults else SETTLE_S)
+
         began = time.time()
         host.start_fleet()
+        settle("started", SETTLE_STARTED_S)
         end_phase("start", began)
-        began = time.time()
         if args.me in cast.generators:
             host.start_generator()
-        for number, step in enumerate(args.steps, 1):
-            start = host.warm(number)
-            if number == 1:
-                end_phase("warm-up", began)
-            unanswered = host.play(number, step, start)
-            if lead:
-                lead.note_phase(f"step-{number}", start, f"{unanswered:.3%} unanswered")
-            if unanswered > args.give_up or number == len(args.steps):
-                break
-            host.settle(f"settled-{number}")
+        try:
+            play_steps(time.time())
+        except Failed:
+            # A generator that has played a step still checks its answers, and reports on its share.
+            if any(it.startswith("step 1:") for it in getattr(host.generator, "said", [])):
+                host.finish()
+            raise
         host.finish()
     return lead.conclude() if lead else 0
 

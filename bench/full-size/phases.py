@@ -5,6 +5,7 @@ import statistics
 from collections import Counter, defaultdict
 from typing import Any
 
+import delays
 from figures import print_table
 from plan import Cast
 from stages import NAMES
@@ -70,7 +71,7 @@ def summary(notes: dict[str, Any], cast: Cast, began: float, is_step: bool) -> d
         "largest_router_gb": max(memory, default=0),
         "counts": sum(counts.values(), Counter[str]()),
         "refusals": {host: it for host, it in refusals.items() if it},
-        "waits": {host: it["waits"] for host, it in notes.items() if it.get("waits")},
+        "delays": delays.summary(notes, cast) if is_step else None,
         "stages_ms": by_stage([it for note in notes.values() for it in note.get("stages", [])]),
         "hosts": hosts,
     }
@@ -92,10 +93,10 @@ def show(phase: dict[str, Any], cast: Cast, surveys: dict[str, Any]) -> None:
         return [label, *(f"{use.get(it, 0):.2f}" for it in cores + pressures), ", ".join(own)]
 
     table += [row(f"{role}s' mean host", use) for role, use in phase["roles"].items()]
-    waits, took = phase["waits"], phase["took_s"]
+    took = phase["took_s"]
 
     def lateness(host: str) -> list[float]:
-        return [sum(phase["refusals"].get(host, {}).values()), *waits.get(host, []), took[host]]
+        return [sum(phase["refusals"].get(host, {}).values()), took[host]]
 
     for host in sorted(took, key=lateness)[-LAST_SHOWN:]:
         peers = [it for it in phase["hosts"] if cast.role_of(it) == cast.role_of(host)]
@@ -108,4 +109,6 @@ def show(phase: dict[str, Any], cast: Cast, surveys: dict[str, Any]) -> None:
     if phase["refusals"]:
         causes = sums(list(phase["refusals"].values()))
         print(f"{len(phase['refusals'])} routers refused: {causes}")
+    if phase["delays"]:
+        delays.show(phase["delays"], phase["hosts"])
     print(flush=True)

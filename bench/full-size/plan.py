@@ -1,6 +1,7 @@
 """What a run is to do, and which host does what. Every host works that out for itself."""
 
 import argparse
+import re
 import shlex
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,15 +21,21 @@ class Step:
     rate: int
     seconds: int
     faults: list[str]
+    settings: dict[str, str]
 
     @property
     def fault_second(self) -> int:
         return min(FAULT_AT_SECOND, self.seconds // 3)
 
 
+def settings(text: str) -> dict[str, str]:
+    return dict(re.findall(r"(\w+)=([\w.]+)", text))
+
+
 def steps(text: str) -> list[Step]:
-    def step(rate: str, seconds: str, faults: str = "") -> Step:
-        return Step(int(rate), int(seconds), [it for it in faults.split("+") if it])
+    def step(rate: str, seconds: str, more: str = "") -> Step:
+        faults = [it for it in more.split("+") if it and "=" not in it]
+        return Step(int(rate), int(seconds), faults, settings(more))
 
     plan = [step(*it.split("/")) for it in text.split(",")]
     if any(fault not in FAULTS for it in plan for fault in it.faults):
@@ -63,7 +70,14 @@ def parse(argv: list[str]) -> argparse.Namespace:
         type=steps,
         default="40000/180,40000/180,40000/180,40000/60/freeze+router+store",
         help=f"each is RATE/SECONDS, and may end in /FAULT+FAULT. {FAULT_AT_SECOND} s in, `freeze` "
-        f"stops {FROZEN_SHARE * 100:.0f}%% of the workers, and `router` and `store` kill one",
+        f"stops {FROZEN_SHARE * 100:.0f}%% of the workers, and `router` and `store` kill one. "
+        "Among the faults, `awake=HOSTS` takes the place of --keep-awake",
+    )
+    add(
+        "--amend",
+        type=Path,
+        help="a file that the first host reads before each step. `awake=HOSTS` there outranks the "
+        "step's own, and `last=N` ends the run after step N",
     )
     add("--seed", type=int, default=1, help="decides the requests")
     add("--warm-up-speed", type=float, default=3, help="of the workers, while they are filled")
@@ -71,7 +85,14 @@ def parse(argv: list[str]) -> argparse.Namespace:
     add("--survey-s", type=float, default=10, help="for how long the hosts are timed at first")
     add("--limit-s", type=float, default=3000, help="end with an error after this long")
     add("--traced-share", type=float, default=0.01, help="of requests, whose stages are timed")
-    add("--keep-awake", action="store_true", help="let no worker's or store's core halt")
+    add(
+        "--keep-awake",
+        choices=["none", "nodes", "all"],
+        nargs="?",
+        default="none",
+        const="nodes",
+        help="the hosts on which only one core may halt. `nodes` is those of workers and stores",
+    )
     add("--perf", help="the path of `perf`, to profile one host of each role in each step")
     add("--up", type=shlex.split, default="", help="more flags for `up`, as in --up='--log=warn'")
     add("--load", type=shlex.split, default="", help="more flags for `load`")

@@ -67,7 +67,9 @@ def keep_awake(core: int) -> None:
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     parent = os.getppid()
     while os.getppid() == parent:
-        spin(0.1)
+        spin(50e-6)
+        # Linux groups tasks by session, and its low priority counts only within its own.
+        os.sched_yield()
 
 
 def survey(seconds: float) -> dict[str, float]:

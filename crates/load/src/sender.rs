@@ -146,7 +146,7 @@ impl Sender<'_> {
             step.lateness.push(lateness.as_secs_f32());
             step.resends += u64::from(resends);
         }
-        step.ages = self.client.take_ages();
+        (step.ages, step.origins) = self.client.take_ages();
         step.passed_on = self.client.routers.passed_on.load(Relaxed);
         notices.try_iter().filter_map(Result::err).for_each(|cause| self.note_failure(cause));
         Ok((step, unanswered))

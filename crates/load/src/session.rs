@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use quillpath_core::Tenant;
 use quillpath_prompt::Tokenizer;
 use tokio::runtime::Handle;
@@ -15,7 +15,7 @@ use crate::admin::Workers;
 use crate::args::{Args, Format, Profile, Shard};
 use crate::client::{Accounts, Client};
 use crate::crew::Crew;
-use crate::measure::{Outcome, Search, Summary};
+use crate::measure::{Outcome, Quantiles, Search, Summary};
 use crate::report::{FastTiers, Run, Setup, step_line};
 use crate::sender::{Interrupted, Sender};
 use crate::spelling::Spelling;
@@ -26,6 +26,7 @@ use crate::{Request, Segment, engines};
 
 /// Lets the workers' last events reach the routers before a timed step.
 const SETTLE: Duration = Duration::from_secs(1);
+const LATEST_START: Duration = Duration::from_secs(10);
 /// Workers evict runs of blocks, so a full tier is a little under its capacity.
 const FULL_SHARE: f64 = 0.97;
 const MOST_TOP_UPS_IN_VAIN: u32 = 10;
@@ -386,13 +387,14 @@ impl<'a> Session<'a> {
         let start = match start_at {
             Some(time) => {
                 let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time.into());
-                let wait = time.duration_since(SystemTime::now()).map_err(|late| {
-                    anyhow::anyhow!(
-                        "the start time passed {:.0?} before all was ready",
-                        late.duration()
-                    )
-                })?;
-                Instant::now() + wait
+                match time.duration_since(SystemTime::now()) {
+                    Ok(wait) => Instant::now() + wait,
+                    // A stall of one host must not end a fleet's run. It counts as waiting.
+                    Err(late) if late.duration() < LATEST_START => Instant::now() - late.duration(),
+                    Err(late) => {
+                        bail!("the start time passed {:.0?} before all was ready", late.duration())
+                    }
+                }
             }
             None => Instant::now() + SETTLE,
         };
@@ -406,14 +408,14 @@ impl<'a> Session<'a> {
                 step.sessions.map_or(String::new(), |each| format!("{each:>4} sessions a worker,"));
             eprintln!("{sessions}{}", step_line(&summary));
         } else {
-            let Summary { answered, refused, failed, extra_wait, .. } = summary;
-            eprintln!(
-                "step {}: {answered} answered, {refused} refused and {failed} failed, with extra \
-                 wait {:.2} s at p90 and {:.2} s at p99",
-                number + 1,
-                extra_wait.p90,
-                extra_wait.p99
-            );
+            let Summary { answered, refused, failed, extra_wait, late_share, .. } = summary;
+            let lateness = Quantiles::of(step.lateness.iter().map(|&seconds| seconds.into()));
+            let figures = serde_json::json!({
+                "answered": answered, "refused": refused, "failed": failed,
+                "passed_on": step.passed_on, "extra_wait": extra_wait, "late_share": late_share,
+                "lateness": lateness, "origins": step.origins, "ages": step.ages,
+            });
+            eprintln!("step {}: {figures}", number + 1);
         }
         self.run.steps.push(step);
         self.sender.carry_on()?;

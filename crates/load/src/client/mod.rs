@@ -27,7 +27,7 @@ use self::routers::{Router, Routers};
 use self::slices::Slices;
 use crate::args::{Affinity, Args};
 use crate::check::Answer;
-use crate::measure::{Ages, StreamAges};
+use crate::measure::{Ages, Origins, StreamAges};
 use crate::spelling::Spelling;
 use crate::target::Target;
 use crate::{Request, mix, tenant_number};
@@ -52,7 +52,7 @@ pub struct Client {
     stream: bool,
     compute_pace: f64,
     pub decode_pace: Option<f64>,
-    ages: Mutex<Ages>,
+    ages: Mutex<(Ages, Origins)>,
     pub spelling: Spelling,
     pub accounts: Accounts,
 }
@@ -83,6 +83,8 @@ struct Progress {
     first_token: Option<Instant>,
     ages: StreamAges,
     sources: Option<TokenSources>,
+    /// The router's host and the worker's, where the answer began.
+    origin: Option<[String; 2]>,
 }
 
 impl Client {
@@ -113,7 +115,7 @@ impl Client {
     }
 
     /// Those of the streams that have ended since the last call.
-    pub fn take_ages(&self) -> Ages {
+    pub fn take_ages(&self) -> (Ages, Origins) {
         std::mem::take(&mut self.ages.lock())
     }
 
@@ -166,7 +168,11 @@ impl Client {
                 }
             }
         };
-        self.ages.lock().add(&progress.ages);
+        if let Some(origin) = progress.origin {
+            let (ages, origins) = &mut *self.ages.lock();
+            ages.add(&progress.ages);
+            origins.add(origin, &progress.ages);
+        }
         let refusal = matches!(ending, Ending::Refused { .. }).then(|| began.elapsed());
         Exchange { ending, resends, refusals: Vec::from_iter(refusal) }
     }
@@ -214,6 +220,7 @@ impl Client {
     ) -> Result<(), Fault> {
         let failed = |cause: String| Fault::Final(Ending::Failed(cause));
         let silent = |_| failed(SILENCE.into());
+        router.note_request();
         let response = timeout(patience, Box::pin(http.send(message))).await;
         let response = response.map_err(|_| self.after_silence())?.map_err(broken)?;
         router.note_weight(header(&response, "x-quillpath-weight"));
@@ -228,6 +235,12 @@ impl Client {
         }
         let sources = header(&response, "x-quillpath-tokens").and_then(reply::sources);
         progress.sources = progress.sources.or(sources);
+        progress.origin.get_or_insert_with(|| {
+            // `up` begins its workers' names with their host's.
+            let worker =
+                header(&response, "x-quillpath-worker").and_then(|it| it.split_once("-worker-"));
+            [router.uri.host(), worker.map(|it| it.0)].map(|it| it.unwrap_or_default().to_owned())
+        });
         let mut body = response.into_body();
         let reply = &mut progress.reply;
         // Only text is progress, since a server that hangs may still send comments.

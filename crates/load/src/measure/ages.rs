@@ -1,10 +1,12 @@
 //! Tokens' ages: how much later each came than its stream's first token and the pace say it should.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Quantiles;
+use super::summary::AGE_LIMIT;
 
 /// One stream's ages in milliseconds, rounded up, in the order of its tokens.
 #[derive(Default)]
@@ -16,6 +18,41 @@ impl StreamAges {
         let (now_ms, gap_ms) = (1e3 * after_first.as_secs_f64(), 1e3 / tokens_per_s);
         let new = self.0.len()..tokens;
         self.0.extend(new.map(|index| (now_ms - gap_ms * index as f64).ceil() as u16));
+    }
+}
+
+/// Tokens, those that were past the limit on ages, and those of them that were only so because their
+/// stream had fallen behind for good. A worker's stall does that, and a router's does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Tally {
+    tokens: u64,
+    old: u64,
+    behind: u64,
+}
+
+impl Tally {
+    fn add(&mut self, stream: &StreamAges) {
+        let (limit, mut lag) = ((1e3 * AGE_LIMIT) as u16, u16::MAX);
+        for &age in stream.0.iter().rev() {
+            lag = lag.min(age);
+            self.tokens += 1;
+            self.old += u64::from(age > limit);
+            self.behind += u64::from(age > limit && age - lag <= limit);
+        }
+    }
+}
+
+/// Where the old tokens came from, by host.
+#[derive(Debug, Default, Serialize)]
+pub struct Origins {
+    routers: BTreeMap<String, Tally>,
+    workers: BTreeMap<String, Tally>,
+}
+
+impl Origins {
+    pub fn add(&mut self, [router, worker]: [String; 2], stream: &StreamAges) {
+        self.routers.entry(router).or_default().add(stream);
+        self.workers.entry(worker).or_default().add(stream);
     }
 }
 
@@ -69,5 +106,16 @@ mod tests {
         ages.merge(&ages.clone());
         let Quantiles { p50, p99, .. } = ages.quantiles().unwrap();
         assert_eq!((p50, p99), (0.045, 0.105));
+    }
+
+    #[test]
+    fn a_stream_that_never_catches_up_is_told_from_one_that_does() {
+        let tally = |ages: &[u16]| {
+            let mut tally = Tally::default();
+            tally.add(&StreamAges(ages.into()));
+            tally
+        };
+        assert_eq!(tally(&[0, 300, 280, 90, 10]), Tally { tokens: 5, old: 2, behind: 0 });
+        assert_eq!(tally(&[0, 300, 280, 290, 210]), Tally { tokens: 5, old: 3, behind: 3 });
     }
 }

@@ -16,7 +16,7 @@ use quillpath_core::Tenant;
 use quillpath_core::wire::TokenSources;
 use serde::{Deserialize, Serialize};
 
-pub use self::ages::{Ages, StreamAges};
+pub use self::ages::{Ages, Origins, StreamAges};
 pub(crate) use self::ledger::edge_names;
 pub use self::ledger::{Demand, Ledger};
 pub use self::offer::Offer;

@@ -16,7 +16,7 @@ const P90_LIMIT: f64 = 0.5;
 const P99_LIMIT: f64 = 3.0;
 const REFUSED_LIMIT: f64 = 0.1;
 /// The limit on a token's age at p99, in seconds.
-const AGE_LIMIT: f64 = 0.25;
+pub(super) const AGE_LIMIT: f64 = 0.25;
 /// A request with more never-seen tokens than this is cold.
 const COLD_TOKENS: u32 = 4_000;
 /// Waits are reported apart for prompts of up to so many tokens.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Fleet;
 use crate::args::{Affinity, Format, Profile, Shard};
 use crate::engines::Fit;
-use crate::measure::{Ages, Record, Summary};
+use crate::measure::{Ages, Origins, Record, Summary};
 
 const FILE_HEADER: &[u8] = b"quillpath load records 6\n";
 
@@ -61,6 +61,8 @@ pub struct Step {
     /// The requests that went elsewhere because of a router's weight.
     pub passed_on: u64,
     pub ages: Ages,
+    #[serde(skip)]
+    pub origins: Origins,
     /// The seconds that each refusal took to come, even if a retry was then answered.
     pub refusals: Vec<f32>,
     /// The turns of conversations that had been given up. They have no records.
