@@ -58,6 +58,8 @@ pub enum Stage {
     Joined,
     /// It runs, but serves nobody, since it cannot keep tenants apart.
     Barred,
+    /// It would serve, but for `quillpath drain`.
+    Drained,
     Serving,
 }
 
@@ -147,9 +149,11 @@ impl Post {
         let tried = || ranks.iter().filter(|_| is_serving).map(|rank| rank.state.lock());
         let is_barred =
             tried().any(|it| matches!(it.facts.isolation.sharing(), Sharing::Refused(_)));
+        let is_drained = is_serving && tried().all(|it| it.is_drained);
         let problem = problem.or_else(|| tried().find_map(|it| it.facts.trouble()));
         let state = match model {
             Some(_) if is_barred => Stage::Barred,
+            Some(_) if is_drained => Stage::Drained,
             Some(_) if is_serving => Stage::Serving,
             Some(_) => Stage::Joined,
             None => stage.unwrap_or(Stage::Awaited),
@@ -290,8 +294,13 @@ impl Bridge {
         self.uplink.flush().await;
     }
 
+    /// An operator's drain does not count, or it would hold up a rollout and a group's handover.
     fn is_ready(&self) -> bool {
         let state = self.state.lock();
-        self.takes_jobs(&state) && !state.queue.is_stalled() && self.uplink.is_ready()
+        self.is_serving(&state)
+            && !state.is_stopping
+            && !state.is_resting
+            && !state.queue.is_stalled()
+            && self.uplink.is_ready()
     }
 }

@@ -4,6 +4,7 @@ mod cell;
 mod cli;
 mod client;
 mod demo;
+mod drain;
 mod init;
 mod logs;
 mod migrate;

@@ -200,10 +200,9 @@ impl<K: Kernel> Worker<K> {
         self.cache.corrupt();
     }
 
-    /// Refuses every job from now on.
-    pub fn drain(&mut self) {
-        self.is_draining = true;
-        self.is_urgent = true;
+    /// While it drains, it refuses every job.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_urgent |= std::mem::replace(&mut self.is_draining, is_draining) != is_draining;
     }
 
     /// The jobs that wait for their first token or are sending the rest.

@@ -83,6 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     tokio::spawn(host.clone().serve_peers(network.listen().await?));
     tokio::spawn(follow_stores(host.clone(), uplink.clone()));
     tokio::spawn(uplink.clone().report_unreached_stores());
+    let orders = tokio::spawn(follow_drains(host.clone(), uplink.clone()));
     uplink.start(host.clone());
 
     let (routes, reporter) = (routes::routes(&args, model, &host, &uplink), uplink.clone());
@@ -90,13 +91,23 @@ pub async fn run(args: Args) -> Result<()> {
         .await?;
 
     uplink.leave_at(stop).await;
-    host.change(|worker, _| worker.drain());
+    orders.abort();
+    host.change(|worker, _| worker.set_draining(true));
     let drained = host.until(|worker| worker.jobs() == 0 && !worker.is_spilling());
     if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {
         tracing::warn!("stopping with unfinished jobs, which routers will take elsewhere");
     }
     uplink.flush().await;
     Ok(())
+}
+
+async fn follow_drains(host: Arc<Host>, uplink: Uplink) {
+    let mut changes = uplink.ledger().subscribe();
+    loop {
+        let is_drained = uplink.is_drained(None);
+        host.change(|worker, _| worker.set_draining(is_drained));
+        changes.changed().await.expect("the uplink has the ledger");
+    }
 }
 
 async fn follow_stores(host: Arc<Host>, uplink: Uplink) {

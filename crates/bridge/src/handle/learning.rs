@@ -102,7 +102,7 @@ impl Handle {
         if let Some(trail) = trail.filter(|_| self.relay.adapter.is_none()) {
             trail.drop_old_print(state.scales.print.as_ref());
         }
-        let is_leaving = state.is_stopping || state.is_resting;
+        let is_leaving = state.is_draining();
         Outlook { is_awaited: !state.turns.is_empty(), is_leaving }
     }
 

@@ -112,6 +112,8 @@ pub struct State {
     pub is_stopping: bool,
     /// It drains too, but may be given work again.
     pub is_resting: bool,
+    /// The same, by an operator's order.
+    pub is_drained: bool,
     /// The engine has lately shown all its signs of life.
     is_vouched: bool,
 }
@@ -165,6 +167,7 @@ impl State {
             has_probed: !has_events,
             is_stopping: false,
             is_resting: false,
+            is_drained: false,
             is_vouched: false,
         }
     }
@@ -173,9 +176,13 @@ impl State {
         self.is_retried || self.facts.isolation.check() != SaltCheck::Pending
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.is_stopping || self.is_resting || self.is_drained
+    }
+
     /// Whether requests that have no other engine should wait here, though this one is down.
     pub fn may_wake(&self) -> bool {
-        self.is_tried() && self.pulse.is_frozen(now()) && !self.is_stopping && !self.is_resting
+        self.is_tried() && self.pulse.is_frozen(now()) && !self.is_draining()
     }
 
     pub fn jobs_in_engine(&self) -> usize {
@@ -242,7 +249,7 @@ impl Bridge {
             is_up: watch::Sender::new(false),
             signals: Signals::default(),
             shared_id: args.group.as_ref().map(|_| {
-                (engine.target.digest() as u32).wrapping_add(engine.rank.unwrap_or(0).into())
+                (engine.target.key_in_ledger() as u32).wrapping_add(engine.rank.unwrap_or(0).into())
             }),
             args,
             model,
@@ -332,6 +339,14 @@ impl Bridge {
         }
     }
 
+    pub fn heed_drain(&self) {
+        let is_drained = self.uplink.is_drained(self.shared_id);
+        if std::mem::replace(&mut self.state.lock().is_drained, is_drained) != is_drained {
+            tracing::info!(is_drained, "following an operator's order");
+            self.uplink.changed_urgently();
+        }
+    }
+
     /// Another process may now stand behind the engine's address, with other settings.
     pub fn engine_replaced(&self) {
         let mut state = self.state.lock();
@@ -368,7 +383,7 @@ impl Bridge {
         self.facts().name_at_engine()
     }
 
-    fn is_serving(&self, state: &State) -> bool {
+    pub fn is_serving(&self, state: &State) -> bool {
         self.is_healthy(state) && state.is_tried() && state.pulse.takes_requests(now())
     }
 
@@ -377,7 +392,7 @@ impl Bridge {
     }
 
     pub fn takes_jobs(&self, state: &State) -> bool {
-        self.is_serving(state) && !state.is_stopping && !state.is_resting
+        self.is_serving(state) && !state.is_draining()
     }
 
     pub fn current_load(&self) -> Load {
@@ -425,6 +440,10 @@ impl Bridge {
         };
         let mut load = state.queue.load(now());
         load.in_flight.retain(|_| state.is_vouched);
+        if state.is_draining() {
+            // Whoever waits for its end needs them all, with or without a seat.
+            load.seats.used = state.jobs.len() as u64;
+        }
         Load {
             offer: Some(offer.into()),
             down: !self.is_serving(&state),
@@ -432,7 +451,7 @@ impl Bridge {
             stalled: load.stalled
                 || state.may_wake()
                 || state.is_retried && now() >= state.keeps_sessions_until,
-            draining: state.is_stopping || state.is_resting,
+            draining: state.is_draining(),
             engine: Some(Bridged {
                 is_healthy: self.is_healthy(&state),
                 shared_id: self.shared_id,

@@ -44,12 +44,13 @@ impl Watch {
         FuturesUnordered::from_iter(all).select_next_some().await
     }
 
-    /// Keeps the salts, the owner's id and the engine's record in step with the ledger.
+    /// Keeps the salts, the owner's id, any drain and the engine's record in step with the ledger.
     async fn follow_ledger(&self) {
         let mut changes = self.uplink.ledger().subscribe();
         loop {
             let ledger = changes.borrow_and_update().clone();
             self.change(|state| self.heed(state, &ledger));
+            self.heed_drain();
             self.renew_record();
             changes.changed().await.expect("the uplink has the ledger");
         }

@@ -60,7 +60,7 @@ impl Order {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     cells: Table<Enrolment>,
-    /// The cells that an operator has drained or filled.
+    /// The cells and [workers](super::Drainee) that an operator has drained or filled.
     drained: Table<Order>,
     pub disks: Disks,
     pub(super) keepers: Roster<Keeper>,

@@ -7,6 +7,7 @@
 
 mod book;
 mod disks;
+mod drains;
 mod keepers;
 mod listing;
 mod members;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::disks::{Disk, Disks, Here, Member, Post, Witness};
+pub use self::drains::Drainee;
 pub use self::keepers::{Keeper, Kept, Users};
 pub use self::listing::{Listing, Presence, Sense, Sighting, Traits};
 pub use self::members::{Membership, NO_CELL};

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quillpath_core::ledger::Retired;
+use quillpath_core::ledger::{Drainee, Retired};
 use quillpath_core::stamp::Pedigree;
 use quillpath_core::wire::{
     Event, FleetSize, Incarnation, JobId, Load, Member, Order, Remains, Role, SecretId, Stock,
@@ -204,6 +204,15 @@ impl Uplink {
     pub async fn leave_at(&self, stop: impl Future<Output = ()>) {
         stop.await;
         self.bid(ToRouter::Leaving);
+    }
+
+    /// Whether an operator has ordered this worker to take no jobs.
+    pub fn is_drained(&self, shared_id: Option<u32>) -> bool {
+        let worker = |cluster| Drainee { cluster, name: &self.0.member.name, shared_id };
+        self.0
+            .network
+            .cluster()
+            .is_some_and(|it| self.0.ledger.get().members.is_drained(worker(it)))
     }
 
     /// Has routers stop listing this store.

@@ -18,7 +18,9 @@ use self::edits::Origin;
 pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
-use crate::{cell, demo, init, migrate, names, node, process, share, status, tenant, up, usage};
+use crate::{
+    cell, demo, drain, init, migrate, names, node, process, share, status, tenant, up, usage,
+};
 
 /// A prefix-aware request router and tiered cache for model fleets
 #[derive(Parser)]
@@ -78,6 +80,9 @@ Example:
     /// Sum request logs by tenant, key, model and day
     #[command(after_help = usage::EXAMPLES)]
     Usage(usage::Args),
+    /// Give a worker or an engine no new work, and wait until it has none
+    #[command(after_help = drain::EXAMPLES)]
+    Drain(drain::Args),
     /// Drain a cell, fill it again, or forget it
     #[command(subcommand, after_help = cell::EXAMPLES)]
     Cell(cell::Command),
@@ -151,6 +156,7 @@ impl Command {
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
             Self::Usage(args) => usage::run(&args),
+            Self::Drain(args) => process::on_one_thread(drain::run(args)),
             Self::Cell(command) => process::on_one_thread(cell::run(command)),
             Self::Node(command) => process::on_one_thread(node::run(command)),
             Self::Purge(args) => process::on_one_thread(names::purge(args)),

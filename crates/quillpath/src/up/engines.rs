@@ -53,6 +53,9 @@ pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> Strin
             format!("{url} serves {model} without its cache: {problem}")
         }
         Stage::Serving => format!("{url} serves {model}"),
+        Stage::Drained => {
+            format!("{url} has {model}, and is drained: see `quillpath drain --undo`")
+        }
         Stage::Joined => format!("{url} has {model}, and is being tried or is down"),
         Stage::Awaited => format!("{url} does not answer as an engine yet: {problem}"),
         Stage::Unfit => format!("{url} cannot be served: {problem}"),
@@ -68,8 +71,9 @@ pub async fn wait(
     let (began, mut first_served, mut told) = (Instant::now(), None, Vec::new());
     loop {
         let engines = standings(client, bridge).await.unwrap_or_default();
-        let is_settled = |it: &Standing| it.state == Stage::Serving || it.problem.is_some();
-        if engines.iter().any(|it| matches!(it.state, Stage::Serving | Stage::Barred)) {
+        let is_up = |it: &Standing| matches!(it.state, Stage::Serving | Stage::Drained);
+        let is_settled = |it: &Standing| is_up(it) || it.problem.is_some();
+        if engines.iter().any(|it| is_up(it) || it.state == Stage::Barred) {
             let waited = first_served.get_or_insert_with(Instant::now).elapsed();
             if engines.iter().all(is_settled) || waited >= STRAGGLERS {
                 return Ok(engines);

@@ -8,6 +8,7 @@ use quillpath_bridge::Standing;
 use quillpath_cells::CellState;
 use quillpath_load::{AdminClient, printable};
 use quillpath_router::admin::Redefine;
+use quillpath_router::monitor::State;
 use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
@@ -33,7 +34,12 @@ pub async fn wait(
     let (mut engines, mut cells) = (Vec::new(), Vec::new());
     for cluster in nodes.chunk_by(|a, b| a.cell == b.cell) {
         engines.extend(wait_for_cluster(cluster, client, &mut watch, defines).await?);
-        cells.extend(cluster[0].cell.as_deref());
+        if let Some(cell) = cluster[0].cell.as_deref()
+            && cluster[0].role == Role::Router
+            && !is_wholly_drained(&cluster[0], client).await?
+        {
+            cells.push(cell);
+        }
     }
     let has_workers = nodes.iter().any(|node| node.role == Role::Worker);
     for router in
@@ -121,6 +127,13 @@ async fn check(node: &Node, holders: &[&str], client: &AdminClient) -> anyhow::R
     Ok(())
 }
 
+/// Other cells would then wait in vain for it to take requests.
+async fn is_wholly_drained(router: &Node, client: &AdminClient) -> anyhow::Result<bool> {
+    let nodes = router_status(client, &router.admin).await?.nodes;
+    let mut workers = nodes.iter().filter(|it| it.role == "worker" && !it.state.is_gone());
+    Ok(workers.all(|it| it.state == State::Draining))
+}
+
 async fn check_cells(router: &Node, cells: &[&str], client: &AdminClient) -> anyhow::Result<()> {
     let mut seen = router_status(client, &router.admin).await?.cells;
     seen.retain(|it| it.state != CellState::Down && it.trouble().is_none());
@@ -134,7 +147,11 @@ async fn check_cells(router: &Node, cells: &[&str], client: &AdminClient) -> any
 async fn check_engines(router: &Node, client: &AdminClient) -> anyhow::Result<()> {
     let status = router_status(client, &router.admin).await?;
     let models = status.cluster.models;
-    ensure!(models.iter().any(|model| model.workers > 0), "it has no engine that serves");
+    let is_drained = status.nodes.iter().any(|it| it.state == State::Draining);
+    ensure!(
+        is_drained || models.iter().any(|model| model.workers > 0),
+        "it has no engine that serves"
+    );
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! The router's admin API: `/explain`, `/status`, operators' commands, metrics and the live page.
 
 mod cells;
+mod drains;
 mod explain;
 mod names;
 mod nodes;
@@ -27,6 +28,7 @@ use quillpath_core::wire::{Load, TokenSources};
 use quillpath_core::{BlockKey, Namespace};
 
 pub use cells::{Forget, Steer};
+pub use drains::{Drain, Drained};
 pub use names::{Prune, Purge, Purged, Redefine, Redefined, Remove};
 pub use nodes::ForgetNode;
 pub use quillpath_core::wire::Leftovers;

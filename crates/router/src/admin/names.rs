@@ -71,14 +71,15 @@ pub struct Redefined {
 }
 
 pub(super) fn routes(parts: &Arc<Parts>) -> Router {
-    let [purging, removing, listing, pruning, redefining, sharing] =
-        [(); 6].map(|()| parts.clone());
+    let [purging, removing, listing, pruning, redefining, sharing, draining] =
+        [(); 7].map(|()| parts.clone());
     Router::new()
         .route("/purge", post(async move |body| purging.purge(body).await.map(Json)))
         .route("/remove", post(async move |body| removing.remove(body).await.map(Json)))
         .route("/leftovers", get(async move |query| listing.leftovers(query).await.map(Json)))
         .route("/prune", post(async move |body| pruning.prune(body).await.map(Json)))
         .route("/redefine", post(async move |body| redefining.redefine(body).await.map(Json)))
+        .route("/drain", post(async move |body| draining.drain(body).await.map(Json)))
         .route("/shares", post(async move |body| sharing.share(body).await.map(Json)))
 }
 

@@ -85,7 +85,7 @@ impl<'a> Striker<'a> {
             Fault::Reset => cluster.change_worker(node, Worker::reset),
             Fault::Spill => cluster.change_worker(node, Worker::spill_all),
             Fault::Corrupt => cluster.change_worker(node, Worker::corrupt),
-            Fault::Drain => cluster.change_worker(node, Worker::drain),
+            Fault::Drain => cluster.change_worker(node, |it| it.set_draining(true)),
             Fault::Store(mood) => cluster.change(node, |it| set_mood(it, mood)),
         }
     }
