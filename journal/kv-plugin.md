@@ -5,7 +5,7 @@
 A real engine's blocks never reached the store or a peer, so sessions that outgrew the engines' memory were computed again at almost
 every turn: 2.5% of their tokens hit. vLLM's own file tier and its NIXL connector move blocks without checking them, and both answer
 wrongly, with status 200, from one that is swapped or stale. All runs below used vLLM 0.32.0 on a CPU, and none a GPU.
-Current figures are in docs/benchmarks/engine-blocks.md. Loads have since changed: see loading-in-pieces.md.
+Current figures are in docs/benchmarks/engine-blocks.md. Loads have since changed: see loading-in-pieces.md. The host tier came back: see host-tier.md.
 
 ## Connector or secondary tier
 

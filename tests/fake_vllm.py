@@ -25,6 +25,8 @@ from pathlib import Path
 from types import SimpleNamespace as Fields
 from typing import ClassVar
 
+import fake_host_tier
+
 BLOCK_TOKENS, BLOCK_BYTES, TOKENS_PER_S = 128, 128 << 10, 10_000
 # Stored blocks are named by this, and a recorded folder must fit any machine.
 CPU_FLAGS = "fpu sse2 avx2"
@@ -138,9 +140,10 @@ def import_plugin(is_in_development):
     envs = Fields(VLLM_SERVER_DEV_MODE=is_in_development, VLLM_SSM_CONV_STATE_LAYOUT=None)
     for name, fields in {
         "torch": {"uint8": None, "frombuffer": from_buffer},
-        "vllm": {"__version__": "0.32.0", "envs": envs},
+        "vllm": {"__version__": args.release, "envs": envs},
         "vllm.distributed": {"get_tp_group": Group},
         "vllm.distributed.kv_transfer.kv_connector.v1.base": base,
+        **fake_host_tier.modules(Connector),
     }.items():
         sys.modules[name] = types.ModuleType(name)
         vars(sys.modules[name]).update(fields)
@@ -148,12 +151,12 @@ def import_plugin(is_in_development):
     vars(os).pop("memfd_create", None)
     vars(fcntl).pop("F_ADD_SEALS", None)
     sys.path.append(str(Path(__file__).resolve().parent.parent / "plugins/vllm"))
-    import quillpath_vllm
+    import quillpath_vllm.tier
 
     quillpath_vllm.layout.view_pages = lambda _, layers, __: ([layers["layer"].rows], ["layer"])
     cpuinfo = Fields(read_text=lambda: f"processor\t: 0\nflags\t\t: {args.cpu_flags}\n")
     quillpath_vllm.layout.Path = {"/proc/cpuinfo": cpuinfo}.get
-    return quillpath_vllm.QuillpathConnector
+    return quillpath_vllm.tier.QuillpathTier if args.tier else quillpath_vllm.QuillpathConnector
 
 
 class VllmConfig(Fields):
@@ -163,7 +166,8 @@ class VllmConfig(Fields):
 
 class MultiConnector(Connector):
     def make(self, connector, *arguments):
-        return connector(*arguments)
+        self._connectors = [type(args.second_connector, (), {})(), connector(*arguments)]
+        return self._connectors[-1]
 
 
 class FullAttentionSpec(Fields):
@@ -230,6 +234,8 @@ def configuration(args, settings, index):
         hash_block_size=BLOCK_TOKENS,
         kv_cache_layout="plain",
     )
+    if args.tier:
+        fake_host_tier.configure(args, config, cache)
     return config, cache
 
 
@@ -254,9 +260,10 @@ class Request:
         at, image = body.get("image", (self.num_tokens, None))
         self.mm_features = [Fields(mm_position=Fields(offset=at))] if image else []
         seen = [*self.all_token_ids[:at], image, *self.all_token_ids[at + 1 :]]
-        seen = seen[: self.num_tokens]
-        self.block_hashes = list(chained((body.get("cache_salt"), path), seen))
-        self.contents = list(chained((weights, adapter), seen))
+        self.body, self.seen = body, seen[: self.num_tokens]
+        self.salt, self.weights = (body.get("cache_salt"), path), (weights, adapter)
+        self.block_hashes = list(chained(self.salt, self.seen))
+        self.contents = list(chained(self.weights, self.seen))
         self.blocks, self.cached, self.num_prompt_tokens = {}, 0, self.num_tokens
 
 
@@ -272,7 +279,7 @@ class Engine:
         self.shards = [
             Rows.of(bytearray(cache.num_blocks * BLOCK_BYTES)) for _ in range(args.ranks)
         ]
-        self.pool = Pool(cache.num_blocks)
+        self.pool, self.blocks = Pool(cache.num_blocks), cache.num_blocks
         # How many exports there have been, and how many before each length of prompt ended.
         self.exports, self.exports_before = 0, {}
         handshake, self.queries = {}, 0
@@ -286,6 +293,9 @@ class Engine:
             handshake[0, rank] = worker.get_handshake_metadata()
         self.scheduler.bind_gpu_block_pool(self.pool)
         self.scheduler.set_xfer_handshake_metadata_pp_aware(handshake)
+
+    def used_blocks(self):
+        return self.blocks - len(self.pool.free)
 
     def run(self):
         while True:
@@ -377,13 +387,13 @@ class Handler(BaseHTTPRequestHandler):
         cards = [{"id": name, "owned_by": "vllm", "max_model_len": args.context} for name in names]
         listed = (name for name, (folder, _) in adapters.items() if Path(folder).exists())
         cards += [{"id": name, "parent": "small"} for name in listed]
-        sizes = f'num_gpu_blocks="{len(ranks[0].shards[0])}",block_size="{BLOCK_TOKENS}"'
+        sizes = f'num_gpu_blocks="{ranks[0].blocks}",block_size="{BLOCK_TOKENS}"'
         sizes += ',enable_extensible_kv_cache="True"'
         metrics = f"vllm:cache_config_info{{{sizes}}} 1\n"
         queries = sum(it.queries for it in ranks)
         metrics += f"vllm:external_prefix_cache_queries_total {queries}\n"
         metrics += f"vllm:prompt_tokens_total {sum(self.prompt_lengths)}\n"
-        metrics += f"used_blocks {sum(len(it.shards[0]) - len(it.pool.free) for it in ranks)}\n"
+        metrics += f"used_blocks {sum(it.used_blocks() for it in ranks)}\n"
         for index, kind in itertools.product(range(len(ranks)), ["running", "waiting"]):
             metrics += f'vllm:num_requests_{kind}{{engine="{index}"}} 0\n' if ranks[1:] else ""
         self.reply(metrics if self.path == "/metrics" else json.dumps({"data": cards}))
@@ -443,12 +453,16 @@ if __name__ == "__main__":
         parser.add_argument(f"--{flag}")
     for flag in ["port", "tokens", "ranks", "stages", "data-ranks"]:
         parser.add_argument(f"--{flag}", type=int, default=1)
-    for flag in ["window", "copy-ms", "growth"]:
+    for flag in ["window", "copy-ms", "growth", "lookahead"]:
         parser.add_argument(f"--{flag}", type=int, default=0)
-    for flag in ["development", "second-connector", "old-plugin", "enable-lora", "sparse"]:
+    for flag in ["development", "old-plugin", "enable-lora", "sparse"]:
         parser.add_argument(f"--{flag}", action="store_true")
     for flag, default in {"layer": "Attention", "encoding": "auto", "state": None}.items():
         parser.add_argument(f"--{flag}", default=default)
+    parser.add_argument("--second-connector", nargs="?", const="NixlPullConnector")
+    parser.add_argument("--tier", help="the cache groups behind a host tier, such as 128,32:5")
+    parser.add_argument("--drafter")
+    parser.add_argument("--release", default="0.32.0")
     parser.add_argument("--cpu-flags", default=CPU_FLAGS)
     parser.add_argument("--context", type=int, default=4096)
     parser.add_argument("--releases-ahead", type=int)
@@ -459,7 +473,7 @@ if __name__ == "__main__":
     configurations = [configuration(args, settings, index) for index in range(args.data_ranks)]
     connector = configurations[0][0].connector(args.development)
     if args.old_plugin:
-        sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 1
+        sys.modules["quillpath_vllm.scheduler"].PROTOCOL = 2
         connector.request_finished_all_groups = lambda *_: (False, None)
     if args.releases_ahead:
         speak_as_later_releases(args.releases_ahead)
@@ -470,7 +484,9 @@ if __name__ == "__main__":
     if args.after_loading:
         time.sleep(0.1)
         subprocess.run(args.after_loading, shell=True, check=True)
-    ranks = [Engine(connector, *it) for it in configurations]
+    ranks = [
+        (fake_host_tier.Engine if args.tier else Engine)(connector, *it) for it in configurations
+    ]
     server = ThreadingHTTPServer(("127.0.0.1", args.port), Handler)
     for run in server.serve_forever, *(it.run for it in ranks[1:]):
         threading.Thread(target=run, daemon=True).start()

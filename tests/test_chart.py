@@ -165,6 +165,15 @@ def test_the_plug_ins_engine_and_its_bridge_agree():
     assert f"vLLM {engine['image'].split(':v')[1]}," in tried
 
 
+def test_a_host_tier_of_any_size_chooses_its_connector():
+    values = EVERYTHING | OWN_SECRETS | {"plugin": EVERYTHING["plugin"] | {"hostTierGiB": 200}}
+    _, engine = pods(render(values))["quillpath-engine"]["spec"]["initContainers"]
+    transfer = json.loads(flags(engine)["--kv-transfer-config"])
+    module = ROOT / "plugins/vllm" / transfer["kv_connector_module_path"].replace(".", "/")
+    assert f"class {transfer['kv_connector']}(Offloading" in module.with_suffix(".py").read_text()
+    assert transfer["kv_connector_extra_config"]["cpu_bytes_to_use"] == 200 << 30
+
+
 def test_a_new_release_or_more_routers_need_restart_no_engine():
     values = EVERYTHING | OWN_SECRETS | {"plugin": EVERYTHING["plugin"] | {"quillpathTag": "old"}}
     before = pods(render(values | {"image": {"tag": "old"}}))

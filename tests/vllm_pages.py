@@ -63,17 +63,24 @@ def contents(layers):
 
 def laid_out(spec, layers):
     (group,) = groups = groups_of(configured(spec))
-    return layout.Layout(groups, [view_pages(group, layers, BLOCKS)[0]], TOKENS, "")
+    return layout.Layout(groups, [view_pages(group, layers, BLOCKS)[0]], TOKENS, "", "")
+
+
+def allocate(found, ranks):
+    return staging.allocate(ranks * staging.part_bytes(found), BLOCKS, {})
 
 
 @pytest.fixture(params=["beside steps", "in steps", "as on a device"])
 def copy(request):
     def copy(found, memory, job):
         staged = staging.Staging(found, memory, 1, 2)
-        it = copier.Copier(staged, request.param == "beside steps")
-        kept.append(it)
-        if request.param == "as on a device":
-            it.batch, it.place = 2, copier.OnDevice(staged, 2, False)
+        is_beside = request.param == "beside steps"
+        if request.param == "as on a device" or DEVICE != "cpu":
+            place = copier.OnDevice(staged, is_beside)
+        else:
+            place = copier.OnHost(staged)
+        place.batch = 2
+        kept.append(it := copier.Copier(place, is_beside))
         it.begin_step([job])
         while not it.end_step():
             it.begin_step([])
@@ -97,7 +104,7 @@ def test_a_load_changes_every_byte_of_its_blocks_and_no_other(copy, kind, shape)
     expected = contents(taker)
     expected[[0, 11, 4]] = contents(giver)[[11, 0, 5]]
     source, target = (laid_out(SPECS[kind], it) for it in (giver, taker))
-    memory = staging.allocate(source, 2, 1 << 20)
+    memory = allocate(source, 2)
     copy(source, memory, copier.Job(0, 0, False, [(2, 11), (0, 0), (3, 5)]))
     copy(target, memory, copier.Job(1, 0, True, [(2, 0), (0, 11), (3, 4)]))
     assert torch.equal(contents(taker), expected)
@@ -112,7 +119,7 @@ def test_a_layout_that_splits_pages_is_declined(order):
 
 def test_a_step_copies_only_for_its_share_of_time():
     found = laid_out(SPECS["plain"], random_layers(SPECS["plain"]))
-    it = copier.Copier(staging.Staging(found, staging.allocate(found, 1, 1 << 20), 0, 1), False)
+    it = copier.Copier(copier.OnHost(staging.Staging(found, allocate(found, 1), 0, 1)), False)
     it.batch, it.place.copy = 1, mock.Mock(side_effect=lambda *_: time.sleep(copier.STEP_S))
     it.begin_step([copier.Job(0, 0, True, [(0, 0), (1, 1)])])
     assert it.place.copy.call_count <= 1 and not it.end_step()

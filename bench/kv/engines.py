@@ -30,6 +30,8 @@ PLUGIN = {
     "kv_role": "kv_both",
     "kv_connector_extra_config": {"socket": "{socket}"},
 }
+# An engine that is killed leaves its host tier in a file of this name.
+ENGINE_ID = f"quillpath-{os.getpid()}-"
 # These keep the programs on loopback, and stop them from reporting their use.
 SETTINGS = ["VLLM_HOST_IP=127.0.0.1", "GLOO_SOCKET_IFNAME=lo"]
 SETTINGS += ["VLLM_NO_USAGE_STATS=1", "DO_NOT_TRACK=1"]
@@ -39,6 +41,26 @@ EVENTS = {
     "endpoint": "tcp://127.0.0.1:{events}",
     "replay_endpoint": "tcp://127.0.0.1:{replay}",
 }
+
+
+def tier(host_bytes: int) -> dict[str, Any]:
+    return PLUGIN | {
+        "kv_connector": "QuillpathTier",
+        "kv_connector_module_path": "quillpath_vllm.tier",
+        "engine_id": ENGINE_ID + "{port}",
+        "kv_connector_extra_config": {"socket": "{socket}", "cpu_bytes_to_use": host_bytes},
+    }
+
+
+def vllm_for(connector: dict[str, Any] | None, programs: Path) -> list[str]:
+    if "QuillpathTier" in str(connector):
+        return [f"{programs}/python", str(Path(__file__).with_name("host_tier_on_cpu.py"))]
+    return [f"{programs}/vllm"]
+
+
+def remove_host_tiers() -> None:
+    for file in Path("/dev/shm").glob(f"vllm_offload_{ENGINE_ID}*"):
+        file.unlink(missing_ok=True)
 
 
 def environment(*extras: str) -> Path:
@@ -75,7 +97,7 @@ def commands(
     programs, folder = environment(*extras), model_folder()
     cores = sorted(os.sched_getaffinity(0))
     each = min(3, max(1, (len(cores) - 1) // 2))
-    serve = [f"{programs}/vllm", "serve", str(folder), "--disable-uvicorn-access-log"]
+    serve = [*vllm_for(connector, programs), "serve", str(folder), "--disable-uvicorn-access-log"]
     serve += ["--host=127.0.0.1", "--port={port}", "--enforce-eager", "--max-model-len=8192"]
     serve += [f"--kv-cache-memory-bytes={tokens * TOKEN_BYTES // ranks}"]
     serve += [f"--tensor-parallel-size={ranks}", "--enable-prompt-tokens-details"]
@@ -105,11 +127,16 @@ def model_folder() -> Path:
 
 @contextlib.contextmanager
 def running(
-    engines: list[list[str]], stores: int, tokenizer: Path | None = None, max_wait_s: int = 10
+    engines: list[list[str]],
+    stores: int,
+    tokenizer: Path | None = None,
+    max_wait_s: int = 10,
+    bridge_flags: list[list[str]] | None = None,
 ) -> Iterator[Fleet]:
     with contextlib.ExitStack() as stack:
         logs = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillpath-")))
-        fleet = Fleet(engines, logs, stack, stores)
+        stack.callback(remove_host_tiers)
+        fleet = Fleet(engines, logs, stack, stores, bridge_flags)
         with fleet.tenants.open("a") as tenants:
             tenants.writelines(f"tenants.{name}.max_wait_s = {max_wait_s}\n" for name in KEYS)
         with fleet.routed(tokenizer):

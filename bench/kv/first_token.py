@@ -53,14 +53,16 @@ def requests_finished(engine: str) -> int:
     return round(eventually(if_idle, "the engine to be idle")[0])
 
 
-def measure(quick: bool, ranks: int = 1) -> dict[str, Any]:
+def measure(quick: bool, ranks: int = 1, tier: bool = False) -> dict[str, Any]:
     trials = 3 if quick else 7
     # A load that shared a step cannot be compared exactly, so a spare prompt takes its place.
     prompts = 2 * trials
     times: dict[str, list[float]] = defaultdict(list)
     wrong = missed = 0
     shared: Counter[str] = Counter()
-    commands = engines.commands((3 * prompts + 3) * TOKENS, engines.PLUGIN, ranks=ranks)
+    tokens = (3 * prompts + 3) * TOKENS
+    connector = engines.tier(tokens * engines.TOKEN_BYTES) if tier else engines.PLUGIN
+    commands = engines.commands(tokens, connector, ranks=ranks)
     with engines.running(commands, 1, engines.model_folder(), max_wait_s=60) as fleet:
 
         def timed(route: str, engine: str, prompt: list[int]) -> Answer:
@@ -132,4 +134,5 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--quick", action="store_true", help="three prompts a source, not seven")
     parser.add_argument("--ranks", type=int, choices=[1, 3], default=1, help="tensor parallelism")
+    parser.add_argument("--tier", action="store_true", help="behind vLLM's host tier")
     print(json.dumps(measure(**vars(parser.parse_args()))))

@@ -3,6 +3,7 @@
 An answer is compared with the one that the engine gives without a bridge, where no block is moved.
 """
 
+import argparse
 import json
 import random
 import signal
@@ -206,9 +207,13 @@ for node in ["store", "bridge", "engine"]:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tier", action="store_true", help="behind vLLM's host tier")
     flags = ["--max-model-len=4096", "--dtype=float32"]
     # Each token takes twice the memory.
-    commands = engines.commands(2 * ENGINE_TOKENS, engines.PLUGIN, *flags)
+    tier = engines.tier(2 * ENGINE_TOKENS * engines.TOKEN_BYTES)
+    connector = tier if parser.parse_args().tier else engines.PLUGIN
+    commands = engines.commands(2 * ENGINE_TOKENS, connector, *flags)
     with engines.running(commands, 2, engines.model_folder()) as fleet:
         engines.warm_up(fleet, DOCUMENT_TOKENS)
         trial, failed = Trial(fleet), 0

@@ -69,8 +69,8 @@ def main() -> None:
         "--max-model-len=30208",
         f"--kv-cache-memory-bytes={33_280 * TOKEN_BYTES}",
     ]
-    vllm = [programs / "python", Path(__file__).with_name("without_attention.py")]
-    command = setups.command(vllm, model, 0, *flags, copy_beside_steps=not args.in_steps)
+    vllm = [f"{programs}/python", str(Path(__file__).with_name("without_attention.py"))]
+    command = setups.command(vllm, model, 0, setups.plugin_with(not args.in_steps), *flags)
     with engines.running([command], 1, model, max_wait_s=120) as fleet:
         take_turns(fleet)
 

@@ -9,9 +9,10 @@ import json
 import random
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import engines
 import peers
@@ -35,6 +36,14 @@ SETUPS = {
     "windows": ["windows", EXACT, "--num-gpu-blocks-override=56"],
     "states": ["states", HALF, ALONE, "--num-gpu-blocks-override=48"],
 }
+# These need `--tier`.
+DRAFTING = '--speculative-config={{"num_speculative_tokens": 2, "method": {}}}'
+TIER_SETUPS = {
+    "ngram": ["plain", EXACT, DRAFTING.format('"ngram", "prompt_lookup_max": 3')],
+    "eagle": ["plain", EXACT, DRAFTING.format(f'"eagle", "model": "{peers.FOLDER}/tiny-eagle"')],
+}
+# A host tier with room for a few documents.
+HOST_BYTES = defaultdict(lambda: 16 << 20, states=12 << 20, fp8=4 << 20, fp8_e5m2=4 << 20)
 
 
 def tiny_model(programs: Path, kind: str, tokenizer: Path | None) -> Path:
@@ -46,19 +55,23 @@ def tiny_model(programs: Path, kind: str, tokenizer: Path | None) -> Path:
 
 
 def command(
-    vllm: list[Path], model: Path, number: int, *flags: str, **settings: object
+    vllm: list[str], model: Path, number: int, plugin: dict[str, Any], *flags: str
 ) -> list[str]:
-    plugin = engines.PLUGIN | {"kv_connector_extra_config": {"socket": "{socket}"} | settings}
     env = [*engines.SETTINGS, f"PYTHONPATH={ROOT}/plugins/vllm", "VLLM_TARGET_DEVICE=cpu"]
     env += ["VLLM_CPU_OMP_THREADS_BIND=nobind", "OMP_NUM_THREADS=1", "TORCHDYNAMO_DISABLE=1"]
     # Each rank wants a NUMA node of its own.
     if any("parallel-size" in it for it in flags):
         env += ["VLLM_CPU_SIM_MULTI_NUMA=1", "VLLM_CPU_OMP_THREADS_BIND=auto"]
         env += ["VLLM_CPU_NUM_OF_RESERVED_CPU=0"]
-    serve = [*map(str, vllm), "serve", str(model), "--host=127.0.0.1", "--port={port}"]
+    serve = [*vllm, "serve", str(model), "--host=127.0.0.1", "--port={port}"]
     serve += ["--enforce-eager", "--enable-prompt-tokens-details", "--max-model-len=1536"]
     serve += ["--kv-cache-memory-bytes=200000000", f"--kv-transfer-config={json.dumps(plugin)}"]
     return ["env", *env, *serve, *flags, "--served-model-name", "small", f"engine-{number}"]
+
+
+def plugin_with(copy_beside_steps: bool) -> dict[str, Any]:
+    settings = {"socket": "{socket}", "copy_beside_steps": copy_beside_steps}
+    return engines.PLUGIN | {"kv_connector_extra_config": settings}
 
 
 def directly(fleet: Fleet, prompt: list[int], salt: str) -> Answer:
@@ -122,17 +135,23 @@ def parser(description: str) -> argparse.ArgumentParser:
 
 def main() -> None:
     options = parser(__doc__)
-    options.add_argument("setups", nargs="*", help=f"any of {', '.join(SETUPS)}")
+    options.add_argument("setups", nargs="*", help=f"any of {', '.join(SETUPS | TIER_SETUPS)}")
+    options.add_argument("--tier", action="store_true", help="behind vLLM's host tier")
     args, failed = options.parse_args(), False
     programs = args.programs or engines.environment()
-    for name in args.setups or SETUPS:
-        kind, *flags = SETUPS[name]
+    setups = SETUPS | TIER_SETUPS if args.tier else SETUPS
+    for name in args.setups or setups:
+        kind, *flags = setups[name]
+        if name == "eagle":
+            tiny_model(programs, name, args.tokenizer)
         model = tiny_model(programs, kind, args.tokenizer)
         blocks = ENGINE_TOKENS // (16 if kind == "latent" else 128)
-        flags, beside = [f"--num-gpu-blocks-override={blocks}", *flags], name != "in-steps"
-        as_on_gpu = [programs / "python", Path(__file__).with_name("as_on_gpu.py")]
-        vllm = as_on_gpu if ASYNC in flags else [programs / "vllm"]
-        commands = [command(vllm, model, n, *flags, copy_beside_steps=beside) for n in (0, 1)]
+        flags = [f"--num-gpu-blocks-override={blocks}", *flags]
+        plugin = engines.tier(HOST_BYTES[name]) if args.tier else plugin_with(name != "in-steps")
+        vllm = engines.vllm_for(plugin, programs)
+        if ASYNC in flags and not args.tier:
+            vllm = [f"{programs}/python", str(Path(__file__).with_name("as_on_gpu.py"))]
+        commands = [command(vllm, model, n, plugin, *flags) for n in (0, 1)]
         with engines.running(commands, 1, model, max_wait_s=120) as fleet:
             result = check(fleet)
         print(json.dumps({"setup": name} | result), flush=True)

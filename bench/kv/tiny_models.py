@@ -4,6 +4,7 @@ import sys
 from typing import Any
 
 import torch
+from safetensors.torch import save_file
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 # Large weights make attention sharp, so that every block matters to the answer.
@@ -12,6 +13,8 @@ COMMON |= {"num_hidden_layers": 4, "num_attention_heads": 4, "num_key_value_head
 COMMON |= {"max_position_embeddings": 32768, "initializer_range": 0.08}
 KINDS: dict[str, dict[str, Any]] = {
     "plain": {"model_type": "llama", "head_dim": 64},
+    # A drafter for that.
+    "eagle": {"model_type": "llama", "head_dim": 64, "num_hidden_layers": 1},
     # A token takes 144 KiB in 16 bits, as in a model of eight billion weights.
     "wide": {
         "model_type": "llama",
@@ -51,5 +54,11 @@ if __name__ == "__main__":
     kind, folder, tokenizer = sys.argv[1:]
     torch.manual_seed(0)
     config = AutoConfig.for_model(**COMMON | KINDS[kind])
-    AutoModelForCausalLM.from_config(config).save_pretrained(folder)
+    model = AutoModelForCausalLM.from_config(config)
+    model.save_pretrained(folder)
+    if kind == "eagle":
+        weights = {f"layers.{k}": v for k, v in model.model.layers.state_dict().items()}
+        del weights["layers.0.input_layernorm.weight"]
+        weights["fc.weight"] = 0.08 * torch.randn(config.hidden_size, 2 * config.hidden_size)
+        save_file(weights, f"{folder}/model.safetensors")
     AutoTokenizer.from_pretrained(tokenizer).save_pretrained(folder)

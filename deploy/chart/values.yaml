@@ -99,6 +99,7 @@ plugin:
   quillpathTag: "" # Set this, and a new image.tag restarts no engine
   seats: 256
   stagingGiB: 4 # Memory that the plug-in and its bridge share
+  hostTierGiB: 0 # Above 0, blocks go through a host tier of this size, as speculation and sparse attention need
   args: [] # More flags for vLLM, such as its tool parser
   env: []
   volumes: []

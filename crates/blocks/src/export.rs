@@ -27,6 +27,9 @@ pub struct Save {
     pub plugin: Weak<Plugin>,
     pub request: String,
     pub chain: Chain,
+    /// Routers know a chunk by its own tokens. If the keys also cover later ones, this is the chain
+    /// with routers' key at the end of each chunk.
+    pub credited: Option<Chain>,
     pub hashes: Vec<EngineHash>,
     /// Where hits may end, in rising order.
     pub ends: Vec<usize>,
@@ -53,14 +56,28 @@ pub fn start_saver(mover: Weak<Mover>) -> flume::Sender<Save> {
 impl Mover {
     /// Gives the stores the blocks that they lack, for as long as the engine still has them. Returns
     /// whether they have all.
-    fn save(&self, plugin: &Plugin, Save { chain, hashes, ends, .. }: &Save) -> bool {
+    fn save(&self, plugin: &Plugin, Save { chain, credited, hashes, ends, .. }: &Save) -> bool {
         // A request keeps neither its past windows nor its past states in use, so those go first.
         let sides = hybrid::sides(chain, &plugin.hello.reaches);
         let has_sides = |&end: &usize| {
             sides.iter().all(|it| self.write(plugin, (&it.chain, it.group), hashes, it.before(end)))
         };
         let last = ends.iter().copied().filter(has_sides).max();
-        last.is_some_and(|end| self.write(plugin, (chain, 0), hashes, 0..end))
+        let Some(end) = last else { return false };
+        let is_whole = self.write(plugin, (chain, 0), hashes, 0..end);
+        credited.iter().for_each(|it| self.mark(it, end));
+        is_whole
+    }
+
+    /// Ends each whole chunk with a record of one byte, which earns it credit and is never read.
+    fn mark(&self, chain: &Chain, end: usize) {
+        let (blocks, deadline) = (0..chain.layout.chunk_start(end), Instant::now() + SAVE_TIME);
+        let are_marked =
+            self.transfer.whole_chunks(chain, blocks.clone(), Instant::now() + LOOKUP_TIME);
+        let unmarked = chain.chunks(blocks).zip(are_marked).filter(|it| !it.1);
+        _ = unmarked
+            .map(|it| it.0.end - 1)
+            .all(|at| self.transfer.write(chain, at, &[&[0]], deadline) > 0);
     }
 
     fn write(

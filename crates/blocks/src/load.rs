@@ -38,8 +38,6 @@ pub struct Load {
 struct Running<'a> {
     load: &'a Load,
     offer_by: Instant,
-    /// For a plug-in that takes a load as one offer.
-    gathered: Vec<Slot>,
 }
 
 impl Load {
@@ -47,16 +45,12 @@ impl Load {
     /// can already begin at block `hit`.
     pub fn run(&self, chain: &Chain, hit: usize, wanted: Range<usize>) {
         let Self { mover, plugin, request, .. } = self;
-        let mut running =
-            Running { load: self, offer_by: Instant::now() + MOST_SILENCE, gathered: Vec::new() };
-        let Range { start, mut end } = wanted;
-        if !plugin.hello.takes_pieces() {
-            end = end.min(start + plugin.staging.longest_load());
-        }
+        let mut running = Running { load: self, offer_by: Instant::now() + MOST_SILENCE };
+        let first = wanted.start;
         mover.loads.fetch_add(1, Relaxed);
-        running.fetch(chain, hit, start..end);
+        running.fetch(chain, hit, wanted);
         mover.loads.fetch_sub(1, Relaxed);
-        plugin.offer(request.clone(), start, running.gathered);
+        plugin.end_load(request.clone(), first);
     }
 }
 
@@ -142,9 +136,6 @@ impl Running<'_> {
     /// How many of the blocks that are `left` to read at once.
     fn piece(&self, is_peer: bool, left: usize) -> usize {
         let Plugin { hello, staging, .. } = &*self.load.plugin;
-        if !hello.takes_pieces() {
-            return left;
-        }
         let [least, most] = PIECE_BYTES.map(|bytes| bytes.div_ceil(hello.block_bytes));
         // Each piece from a peer waits for its engine's step.
         let blocks = if is_peer { most } else { (left / 4).clamp(least, most) };
@@ -154,10 +145,8 @@ impl Running<'_> {
     fn deliver(&mut self, is_peer: bool, (group, first): (usize, usize), slots: Vec<Slot>) {
         let Load { plugin, request, from_peer, .. } = self.load;
         from_peer.lock()[first..][..slots.len()].fill(is_peer);
-        if !plugin.hello.takes_pieces() {
-            self.gathered.extend(slots);
-        } else if !slots.is_empty() {
-            plugin.offer_piece(request.clone(), (group, first), slots);
+        if !slots.is_empty() {
+            plugin.offer(request.clone(), (group, first), slots);
             self.offer_by = Instant::now() + MOST_SILENCE;
         }
     }

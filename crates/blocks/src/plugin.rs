@@ -95,14 +95,13 @@ impl Plugin {
         keys.iter().map_while(hash).collect()
     }
 
-    /// Ends a load.
-    pub fn offer(&self, request: String, first: usize, slots: Vec<Slot>) {
+    pub fn end_load(&self, request: String, first: usize) {
         let (group, more) = (0, false);
         let offer = |lease, slots| ToEngine::Offer { request, lease, group, first, slots, more };
-        self.lease(Lease { slots, exported: None }, offer);
+        self.lease(Lease { slots: Vec::new(), exported: None }, offer);
     }
 
-    pub fn offer_piece(&self, request: String, (group, first): (usize, usize), slots: Vec<Slot>) {
+    pub fn offer(&self, request: String, (group, first): (usize, usize), slots: Vec<Slot>) {
         let offer =
             |lease, slots| ToEngine::Offer { request, lease, group, first, slots, more: true };
         self.lease(Lease { slots, exported: None }, offer);
@@ -196,7 +195,7 @@ mod tests {
         assert!(Staging::map(&memory, slots, 100).is_err(), "it could still be cut short");
         fcntl_add_seals(&memory, SealFlags::SHRINK).unwrap();
         assert!(Staging::map(&memory, slots + 1, 100).is_err());
-        let hello = json!({"protocol": 2, "identity": "", "weights": "", "block_tokens": 16, "block_bytes": 100,
+        let hello = json!({"protocol": 3, "identity": "", "weights": "", "block_tokens": 16, "block_bytes": 100,
             "slots": slots, "engine_blocks": 8});
         let (staging, (outbox, sent)) =
             (Staging::map(&memory, slots, 100).unwrap(), mpsc::unbounded_channel());
@@ -221,7 +220,7 @@ mod tests {
     #[test]
     fn no_slot_is_given_out_once_the_link_has_ended() {
         let ((plugin, _), now) = (plugin(2), Instant::now());
-        plugin.offer("request".into(), 0, plugin.staging.take(2, now));
+        plugin.offer("request".into(), (0, 0), plugin.staging.take(2, now));
         plugin.close();
         assert_eq!((plugin.staging.in_use(), plugin.staging.take(1, now).len()), (0, 0));
     }

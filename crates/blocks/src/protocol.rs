@@ -7,9 +7,9 @@
 
 use serde::{Deserialize, Serialize};
 
-pub const VERSION: u32 = 3;
-/// The oldest that this bridge works with. The first sealed blocks that its identity did not cover.
-const REQUIRED: u32 = 2;
+pub const VERSION: u32 = 4;
+/// The oldest that this bridge works with. Earlier ones took a load as one offer.
+const REQUIRED: u32 = 3;
 
 /// A line's message, unless it is one that only a later release knows.
 pub fn parse(line: &str) -> serde_json::Result<Option<FromEngine>> {
@@ -37,6 +37,9 @@ pub enum FromEngine {
         request: String,
         tokens: Vec<u32>,
         hashes: Vec<EngineHash>,
+        /// For each block, the tokens after it on which its bytes depend, if a drafter has seen any.
+        #[serde(default)]
+        ahead: Vec<Vec<u32>>,
     },
     /// The engine lacks these blocks, and waits for offers. A hybrid model's `hit` may be short of
     /// `first`, for want of a window or a state.
@@ -95,10 +98,6 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub fn takes_pieces(&self) -> bool {
-        self.protocol >= 3
-    }
-
     pub fn suits_this_bridge(&self) -> bool {
         self.protocol >= REQUIRED && self.requires.unwrap_or(self.protocol) <= VERSION
     }
@@ -111,46 +110,13 @@ pub struct EngineHash(Box<str>);
 #[derive(Debug, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToEngine {
-    /// The first message, to a plug-in that gave its release.
+    /// The first message.
     Welcome { protocol: u32 },
     /// These slots hold the request's verified blocks from `first` on. There may be none. Each
     /// `Ask` gets one offer without `more`, which is its last.
-    Offer {
-        request: String,
-        lease: u64,
-        #[serde(skip_serializing_if = "is_default")]
-        group: usize,
-        first: usize,
-        slots: Vec<usize>,
-        #[serde(skip_serializing_if = "is_default")]
-        more: bool,
-    },
+    Offer { request: String, lease: u64, group: usize, first: usize, slots: Vec<usize>, more: bool },
     /// Fill these slots with these blocks, up to the first that is not cached.
-    Export {
-        lease: u64,
-        #[serde(skip_serializing_if = "is_default")]
-        group: usize,
-        hashes: Vec<EngineHash>,
-        slots: Vec<usize>,
-    },
+    Export { lease: u64, group: usize, hashes: Vec<EngineHash>, slots: Vec<usize> },
     /// A save has ended, well or not, and no longer needs the request's blocks.
     Saved { request: String },
-}
-
-/// The plug-in of 0.1.0 raises an exception, and so ends its engine, at an offer with other fields.
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_last_offer_has_only_the_fields_that_the_first_release_knows() {
-        let (request, slots) = ("a".into(), vec![4]);
-        let offer = ToEngine::Offer { request, lease: 1, group: 0, first: 2, slots, more: false };
-        let expected = r#"{"offer":{"request":"a","lease":1,"first":2,"slots":[4]}}"#;
-        assert_eq!(serde_json::to_string(&offer).unwrap(), expected);
-    }
 }

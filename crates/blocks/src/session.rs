@@ -13,6 +13,7 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use quillpath_core::chain::Chain;
+use quillpath_core::{BLOCK_TOKENS, BlockKey};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -54,6 +55,10 @@ struct Session<'a, H> {
 struct Request {
     permit: Arc<Permit>,
     chain: Chain,
+    /// The key of all its tokens so far.
+    tip: BlockKey,
+    /// See [`Save::credited`].
+    credited: Option<Chain>,
     /// The engine's name for each block of the chain.
     hashes: Vec<EngineHash>,
     is_slice: bool,
@@ -149,9 +154,7 @@ impl Mover {
             hello.release.as_deref().unwrap_or("0.1.0"),
             quillpath_node::release::current()
         );
-        if hello.release.is_some() {
-            _ = outbox.send(ToEngine::Welcome { protocol: VERSION });
-        }
+        _ = outbox.send(ToEngine::Welcome { protocol: VERSION });
         let Hello { slots, block_bytes, .. } = hello;
         let staging = spawn_blocking(move || Staging::map(&memory, slots, block_bytes)).await??;
         Ok(Plugin::new(hello, host.weights_version(), staging, outbox)?)
@@ -169,6 +172,14 @@ impl Mover {
             }
         }
     }
+}
+
+/// Prompts that part just after a block each get their own version of it.
+fn followed_by(key: BlockKey, ahead: &[u32]) -> BlockKey {
+    let mut tokens = ahead.to_vec();
+    // No vocabulary has this token.
+    tokens.resize((ahead.len() + 1).next_multiple_of(BLOCK_TOKENS), u32::MAX);
+    key.chain(&tokens).last().expect("there are 16 tokens or more")
 }
 
 /// The next connection that brings its memory.
@@ -232,8 +243,8 @@ impl<H: Host> Session<'_, H> {
                 FromEngine::Open { request, permit } => {
                     self.open(request, &permit);
                 }
-                FromEngine::Blocks { request, tokens, hashes } => {
-                    self.extend(&request, &tokens, hashes)?;
+                FromEngine::Blocks { request, tokens, hashes, ahead } => {
+                    self.extend(&request, (&tokens, &ahead), hashes)?;
                 }
                 FromEngine::Ask { request, first, end, hit } => {
                     self.load(request, hit.unwrap_or(first), first..end)
@@ -261,18 +272,38 @@ impl<H: Host> Session<'_, H> {
         let permit = self.mover.permits.lock().get(&id.parse().ok()?)?.upgrade()?;
         let chain = Chain::empty(self.plugin.layout, &permit.tenant);
         let (hashes, from_peer) = Default::default();
-        self.requests.insert(name, Request { permit, chain, hashes, is_slice, from_peer }).map(drop)
+        let request = Request {
+            tip: permit.root,
+            credited: None,
+            permit,
+            chain,
+            hashes,
+            is_slice,
+            from_peer,
+        };
+        self.requests.insert(name, request).map(drop)
     }
 
-    fn extend(&mut self, name: &str, tokens: &[u32], more: Vec<EngineHash>) -> Result<()> {
-        let Some(Request { permit, chain, hashes, .. }) = self.requests.get_mut(name) else {
+    fn extend(
+        &mut self,
+        name: &str,
+        (tokens, ahead): (&[u32], &[Vec<u32>]),
+        more: Vec<EngineHash>,
+    ) -> Result<()> {
+        let Some(Request { tip, credited, chain, hashes, .. }) = self.requests.get_mut(name) else {
             return Ok(());
         };
         let size = chain.layout.block_tokens();
         ensure!(tokens.len() == more.len() * size, "its tokens and hashes do not match");
-        let mut key = chain.keys.last().copied().unwrap_or(permit.root);
-        for tokens in tokens.chunks(size) {
-            key = key.chain(tokens).last().expect("a block has 16 tokens or more");
+        ensure!(ahead.is_empty() || ahead.len() == more.len(), "only some blocks look ahead");
+        for (at, tokens) in tokens.chunks(size).enumerate() {
+            *tip = tip.chain(tokens).last().expect("a block has 16 tokens or more");
+            let key = ahead.get(at).map_or(*tip, |ahead| followed_by(*tip, ahead));
+            if key != *tip {
+                let (next, plain) =
+                    (chain.keys.len() + 1, credited.get_or_insert_with(|| chain.clone()));
+                plain.keys.push(if chain.layout.chunk_start(next) == next { *tip } else { key });
+            }
             chain.keys.push(key);
         }
         hashes.extend(more);
@@ -287,7 +318,7 @@ impl<H: Host> Session<'_, H> {
 
     fn load(&self, name: String, hit: usize, Range { start, end }: Range<usize>) {
         let Some(Request { permit, chain, from_peer, .. }) = self.requests.get(&name) else {
-            return self.plugin.offer(name, start, Vec::new());
+            return self.plugin.end_load(name, start);
         };
         let (chain, end) = (chain.clone(), end.min(chain.keys.len()));
         self.host.stepped();
@@ -321,7 +352,8 @@ impl<H: Host> Session<'_, H> {
     }
 
     fn save(&self, name: String, mut ends: Vec<usize>) {
-        let Some(Request { permit, chain, hashes, is_slice: false, .. }) = self.requests.get(&name)
+        let Some(Request { permit, chain, credited, hashes, is_slice: false, .. }) =
+            self.requests.get(&name)
         else {
             return self.plugin.saved(name);
         };
@@ -332,7 +364,8 @@ impl<H: Host> Session<'_, H> {
         // One job's saves go in order, so that none exports what an earlier one is writing.
         let saver = &self.mover.savers[permit.id as usize % SAVERS];
         let (plugin, request) = (Arc::downgrade(self.plugin), name.clone());
-        let save = Save { plugin, request, chain: chain.clone(), hashes: hashes.clone(), ends };
+        let (chain, credited, hashes) = (chain.clone(), credited.clone(), hashes.clone());
+        let save = Save { plugin, request, chain, credited, hashes, ends };
         self.mover.metrics.open_saves.inc();
         if saver.try_send(save).is_err() {
             self.mover.metrics.open_saves.dec();

@@ -71,11 +71,7 @@ impl Staging {
     /// Like [`take`](Self::take), but leaves an eighth. A load keeps its slots until the engine has
     /// room for it, which may be only after a save, and that needs slots too.
     pub fn take_for_load(self: &Arc<Self>, wanted: usize, deadline: Instant) -> Vec<Slot> {
-        self.take_leaving(self.slots - self.longest_load(), wanted, deadline)
-    }
-
-    pub fn longest_load(&self) -> usize {
-        self.slots - self.slots / 8
+        self.take_leaving(self.slots / 8, wanted, deadline)
     }
 
     fn take_leaving(self: &Arc<Self>, spare: usize, wanted: usize, deadline: Instant) -> Vec<Slot> {

@@ -130,6 +130,21 @@ mod tests {
     }
 
     #[test]
+    fn a_prefiller_keeps_its_permit_and_a_decoder_with_a_copy_has_none() {
+        let body = bytes(json!({"prompt": "a", "kv_transfer_params": {"quillpath": 7, "b": 1}}));
+        let prefill = vllm::Prefill::new(&body).unwrap();
+        let asked = json!({"do_remote_decode": true, "do_remote_prefill": false, "quillpath": 7});
+        assert_eq!(value(&prefill.body)["kv_transfer_params"], asked);
+
+        let given = json!({"do_remote_prefill": true, "remote_block_ids": [[1]]});
+        let reply = bytes(json!({"kv_transfer_params": given}));
+        let (ticket, _) = prefill.ticket(&reply, Duration::ZERO).unwrap();
+        let decoding = vllm::Decoding::new(&with_ticket(&body, &ticket).unwrap(), "s").unwrap();
+        assert_eq!(value(&decoding.copy)["kv_transfer_params"], given);
+        assert_eq!(value(&decoding.answer)["kv_transfer_params"], Value::Null);
+    }
+
+    #[test]
     fn a_ticket_goes_whole_to_its_own_prompt_and_to_no_other() {
         let body = json!({"prompt": "a", "stream": true});
         let prefill = vllm::Prefill::new(&bytes(body.clone())).unwrap();

@@ -13,9 +13,7 @@ use serde_json::{Deserializer, Value, from_slice, from_str, json};
 use super::{Fields, sealed};
 
 const PARAMS: &str = "kv_transfer_params";
-const ASK: &[u8] = br#"{"max_tokens":1,"return_token_ids":true,
-    "kv_transfer_params":{"do_remote_decode":true,"do_remote_prefill":false}}"#;
-const COPY: &[u8] = br#"{"max_tokens":1,"return_token_ids":true}"#;
+const ONE_TOKEN: &[u8] = br#"{"max_tokens":1,"return_token_ids":true}"#;
 const OF_THE_ANSWER: [&str; 5] =
     ["max_completion_tokens", "min_tokens", "stream", "stream_options", "stop"];
 /// The default of `kv_lease_duration`. Newer tickets give two thirds of the engine's own.
@@ -44,7 +42,14 @@ pub struct Prefill {
 impl Prefill {
     pub fn new(body: &[u8]) -> Result<Self> {
         let body = Fields::read(body)?;
-        Ok(Self { seal: body.seal(), body: body.write(&OF_THE_ANSWER, Fields::read(ASK)?)? })
+        let mut params = json!({"do_remote_decode": true, "do_remote_prefill": false});
+        // The bridge's permit lets the prefiller's plug-in use the store.
+        if let Some(permit) = from_str::<Value>(body.text(PARAMS))?.get("quillpath") {
+            params["quillpath"] = permit.clone();
+        }
+        let ask = json!({"max_tokens": 1, "return_token_ids": true, PARAMS: params}).to_string();
+        let seal = body.seal();
+        Ok(Self { seal, body: body.write(&OF_THE_ANSWER, Fields::read(ask.as_bytes())?)? })
     }
 
     /// The ticket in its reply, and the time in which its copy must end. The lease may have begun at
@@ -74,7 +79,7 @@ impl Decoding {
         let salt = json!({"cache_salt": salt}).to_string();
         let body = Fields::read(with_ticket)?.write(&[], Fields::read(salt.as_bytes())?)?;
         Ok(Self {
-            copy: Fields::read(&body)?.write(&OF_THE_ANSWER, Fields::read(COPY)?)?,
+            copy: Fields::read(&body)?.write(&OF_THE_ANSWER, Fields::read(ONE_TOKEN)?)?,
             answer: Fields::read(&body)?.write(&[PARAMS], Fields::read(b"{}")?)?,
         })
     }

@@ -4,6 +4,11 @@
 {{- $events := dict "enable_kv_cache_events" true "publisher" "zmq" "endpoint" "tcp://127.0.0.1:5557" "replay_endpoint" "tcp://127.0.0.1:5657" }}
 {{- $transfer := dict "kv_connector" "QuillpathConnector" "kv_role" "kv_both" "kv_connector_module_path" "quillpath_vllm"
   "kv_connector_extra_config" (dict "socket" "/quillpath/bridge.sock" "staging_gib" $values.stagingGiB) }}
+{{- with $values.hostTierGiB }}
+{{- $_ := set $transfer "kv_connector" "QuillpathTier" }}
+{{- $_ = set $transfer "kv_connector_module_path" "quillpath_vllm.tier" }}
+{{- $_ = set $transfer.kv_connector_extra_config "cpu_bytes_to_use" (mul (int .) 1073741824) }}
+{{- end }}
 {{- $engineArgs := list $values.model "--host=127.0.0.1" "--port=8100"
   (print "--served-model-name=" ($values.servedName | default $values.model))
   (print "--max-num-seqs=" (int $values.seats))

@@ -1,110 +1,88 @@
-"""vLLM's pool of blocks, and loads into it.
+"""What the scheduler needs of the memory that blocks are loaded into and saved from.
 
-A loaded block enters vLLM's own prefix cache once all ranks have copied it. So the request that
-waits for it simply hits, and a load that ends early only makes that hit shorter.
+A loaded block enters vLLM's own cache once it has been copied. So the request that waits for it
+simply hits, and a load that ends early only makes that hit shorter.
+
+A *name* is a cache's own for a block of a prompt. A *group* is 0 for full attention, and from 1 on
+one of the windows or states that a hit needs as well.
 """
 
-import inspect
-import itertools
 import time
-from collections.abc import Iterable
+from abc import ABC, abstractmethod
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any
-
-from .staging import Description
-
-# The required parameters of the pool's methods, which are no stable interface.
-CALLS = {
-    "get_cached_block": "block_hash kv_cache_group_ids",
-    "get_num_free_blocks": "",
-    "get_new_blocks": "num_blocks",
-    "touch": "blocks",
-    "free_blocks": "ordered_blocks",
-    "cache_full_blocks": "request blocks num_cached_blocks num_full_blocks block_size "
-    "kv_cache_group_id",
-}
+from typing import Any, NamedTuple
 
 
-def objection_to(pool: Any) -> str | None:
-    for name, expected in CALLS.items():
-        known = inspect.signature(getattr(pool, name, lambda _: None)).parameters.values()
-        if [it.name for it in known if it.default is it.empty] != expected.split():
-            return f"a vLLM whose pool of blocks has another {name}"
-    # vLLM may turn this off after its workers have started.
-    return None if pool.enable_caching else "an engine without prefix caching"
+class Copy(NamedTuple):
+    """Leading slots of a lease, each with its place in the cache, and what follows their copy."""
 
-
-class Cache:
-    """A `group` is a place in the description's list, where 0 is that of full attention."""
-
-    def __init__(self, pool: Any, description: Description) -> None:
-        self.pool, self.numbers, self.reaches = pool, description.groups, description.reaches
-
-    def leading(self, hashes: Iterable[bytes], group: int = 0) -> list[Any]:
-        """The blocks that have these hashes, up to the first that is not cached."""
-        found = (self.pool.get_cached_block(it, [self.numbers[group]]) for it in hashes)
-        return [it[0] for it in itertools.takewhile(bool, found)]
-
-    def sides(self, hashes: list[bytes], end: int) -> list[Any]:
-        """What is cached of the windows and states that a hit of so many blocks needs."""
-        windows = (hashes[max(0, end - reach) : end] for reach in self.reaches)
-        return [it for group, window in enumerate(windows, 1) for it in self.leading(window, group)]
-
-    def count_sides(self, end: int) -> int:
-        return sum(min(end, reach) for reach in self.reaches)
-
-    def may_end_at(self, hashes: list[bytes], end: int) -> bool:
-        return len(self.sides(hashes, end)) == self.count_sides(end)
-
-    def release(self, blocks: list[Any]) -> None:
-        """The last of them will be evicted first."""
-        self.pool.free_blocks(reversed(blocks))
-
-    def reserve(self, request: Any, hit: int, held: list[Any], end: int) -> "Load | None":
-        """Takes about the memory that the request would take if it began now, if that is free."""
-        kept, wanted = self.sides(request.block_hashes, hit) + held, range(len(held), end)
-        needed = len(wanted) + self.count_sides(end)
-        if needed + sum(not it.ref_cnt for it in kept) > self.pool.get_num_free_blocks():
-            return None
-        self.pool.touch(kept)
-        return Load(self, request, wanted, kept, self.pool.get_new_blocks(needed))
+    pairs: list[tuple[int, Any]]
+    then: Callable[[], None]
 
 
 @dataclass
-class Load:
-    """It keeps the start of its prompt, and room for the rest, only for as long as it runs. To keep
-    them until its request began could deadlock with an earlier request that waits for memory."""
+class Load(ABC):
+    """It keeps the start of its prompt only for as long as it runs. To keep it until its request
+    began could deadlock with an earlier request that waits for memory."""
 
-    cache: Cache
     request: Any
+    names: list[bytes]
     wanted: range
-    kept: list[Any]
-    blank: list[Any]
     # The end of what has been loaded, in blocks, and the pieces that are being copied.
-    reached: int = 0
-    pieces: int = 0
-    expects_more: bool = True
-    is_over: bool = False
-    heard_at: float = field(default_factory=time.monotonic)
+    reached: int = field(default=0, init=False)
+    pieces: int = field(default=0, init=False)
+    expects_more: bool = field(default=True, init=False)
+    is_over: bool = field(default=False, init=False)
+    heard_at: float = field(default_factory=time.monotonic, init=False)
 
-    def covers(self, hashes: list[bytes], block: int) -> bool:
-        return block in self.wanted and self.request.block_hashes[block] == hashes[block]
+    def covers(self, names: list[bytes], block: int) -> bool:
+        return block in self.wanted and self.names[block] == names[block]
 
-    def take(self, count: int) -> list[Any]:
-        """Up to so many of the blocks that it has yet to fill."""
-        return [self.blank.pop() for _ in range(min(count, len(self.blank)))]
+    @abstractmethod
+    def take(self, group: int, first: int, slots: list[int]) -> Copy | None:
+        """These slots hold the prompt's blocks from `first` on."""
 
-    def fill(self, group: int, first: int, blocks: list[Any]) -> None:
-        """These now hold the prompt's blocks from `first` on."""
-        self.pieces -= 1
-        if self.is_over:
-            return self.cache.release(blocks)
-        pool, end, number = self.cache.pool, first + len(blocks), self.cache.numbers[group]
-        placed = [pool.null_block] * first + blocks
-        pool.cache_full_blocks(self.request, placed, first, end, pool.hash_block_size, number)
-        self.kept += blocks
-        self.reached = max(self.reached, end)
+    def give_back(self, blocks: int) -> bool:
+        """Frees up to so many blocks that it has yet to fill. Returns whether it had any."""
+        return False
 
-    def end(self) -> None:
-        self.is_over = True
-        self.cache.release(self.kept + self.blank)
+    @abstractmethod
+    def end(self) -> None: ...
+
+
+class Cache(ABC):
+    # A block's bytes also depend on so many tokens after it.
+    lookahead = 0
+
+    @abstractmethod
+    def names(self, request: Any, start: int) -> list[bytes]:
+        """Those of the request's whole blocks, from `start` on."""
+
+    def longest_hit(self, names: list[bytes], hit: int, end: int) -> int:
+        """How far, up to `end`, it extends the `hit` that vLLM has found on its device."""
+        return hit
+
+    @abstractmethod
+    def held_to(self, names: list[bytes], hit: int) -> int:
+        """Where full attention's blocks end. That may be beyond the `hit`, for want of a window or
+        a state."""
+
+    @abstractmethod
+    def may_end_at(self, names: list[bytes], end: int) -> bool:
+        """Whether it has the windows and states that a hit of so many blocks needs."""
+
+    def has_received(self, request: Any) -> bool:
+        """Whether what the request has computed has arrived here."""
+        return True
+
+    def keep(self, names: list[bytes], first: int, ends: list[int]) -> Callable[[], None]:
+        """Keeps what a save needs until the result is called, if the request does not."""
+        return lambda: None
+
+    @abstractmethod
+    def reserve(self, request: Any, names: list[bytes], hit: int, wanted: range) -> Load | None: ...
+
+    @abstractmethod
+    def export(self, names: list[bytes], group: int, slots: list[int]) -> Copy | None:
+        """As many leading blocks as it holds. They stay until they have been copied."""

@@ -1,8 +1,8 @@
 """vLLM's side: one connector in the scheduler's process, and one in each worker's."""
 
-import logging
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from vllm.distributed import get_tp_group
@@ -14,20 +14,12 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from . import layout
-from .cache import objection_to
-from .callers import callers
-from .copier import Copier, Job
-from .link import Link
-from .scheduler import Scheduler
-from .staging import Description, Staging, allocate, joined
+from .callers import maker_of
+from .copier import Copier, Job, OnDevice, OnHost
+from .pool import Pool, objection_to
+from .scheduler import Scheduler, answer_to, check_settings
+from .staging import Description, Staging, allocate, joined, part_bytes
 from .untested import Untested
-from .weights import read_weights
-
-# vLLM prints only the loggers below its own.
-log = logging.getLogger("vllm.quillpath")
-
-# About as much as a fast link brings during a few long steps.
-DEFAULT_STAGING_GIB = 4
 
 
 @dataclass
@@ -55,12 +47,10 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self.settings = vllm_config.kv_transfer_config.kv_connector_extra_config
         self.copier: Copier | None = None
         # Beside another connector it would seal blocks that have passed no check.
-        makers = (it for it in callers() if it is not self)
-        self.is_alone = not any(isinstance(it, KVConnectorBase_V1) for it in makers)
+        self.is_alone = not maker_of(self)
         # Text is the reason for moving no blocks.
         self.description: Description | str = "a model without a KV cache"
-        if not isinstance(self.settings.get("socket"), str):
-            raise ValueError('kv_connector_extra_config needs "socket", the --engine-socket path')
+        check_settings(self.settings)
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -77,16 +67,18 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         except Untested as untested:
             self.description = str(untested)
         if found and group.rank_in_group == 0:
-            gib = float(self.settings.get("staging_gib", DEFAULT_STAGING_GIB))
-            memory = allocate(found, group.world_size, int(gib * 2**30))
+            block_bytes = group.world_size * part_bytes(found)
+            memory = allocate(block_bytes, len(found.views[0][0]), self.settings)
         # A rank that has declined takes part too, or the others would wait for it.
         memory = group.broadcast_object(memory)
         if found and memory:
             staging = Staging(found, memory, group.rank_in_group, group.world_size)
             # On CUDA this takes copies out of the steps, and pins their memory. It is off because
             # no GPU has checked its ordering. See journal/loading-in-pieces.md before using it.
-            beside = self.settings.get("copy_beside_steps", staging.device.type == "cpu")
-            self.copier, self.description = Copier(staging, beside is True), staging.describe()
+            is_on_host = staging.device.type == "cpu"
+            beside = self.settings.get("copy_beside_steps", is_on_host) is True
+            place = OnHost(staging) if is_on_host else OnDevice(staging, beside)
+            self.copier, self.description = Copier(place, beside), staging.describe()
 
     def get_handshake_metadata(self) -> Description | str:
         return self.description
@@ -124,19 +116,14 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, Description | str]) -> None:
         description = joined([metadata[rank] for rank in sorted(metadata)])
         description = objection_to(self.pool) or description
-        if isinstance(description, str):
-            log.warning("No blocks will be moved, since this is untested: %s", description)
-        weights = None if isinstance(description, str) else read_weights(self.config)
-        rank = self.config.parallel_config.data_parallel_index
-        link = Link(self.settings["socket"] + (f".{rank}" if rank else ""))
-        self.scheduler = Scheduler(link, self.pool, description, weights)
+        self.scheduler = Scheduler(self.config, description, partial(Pool, self.pool))
         self.ranks, self.reports = len(metadata), defaultdict[int, list[float]](list)
 
     def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
         return 0 if self.scheduler.match(request, cached) else None, False
 
     def update_state_after_alloc(self, request: Any, blocks: Any, loaded: int) -> None:
-        self.scheduler.begin(request)
+        self.scheduler.begin(request, from_host=0)
 
     def build_connector_meta(self, scheduler_output: Any) -> Step:
         return Step(*self.scheduler.step(bool(scheduler_output.num_scheduled_tokens)))
@@ -150,10 +137,7 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self.scheduler.between_steps()
 
     def request_finished_all_groups(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
-        # A bridge asks this before it lets tenants share an engine that has a connector.
-        is_asked = (request.kv_transfer_params or {}).get("quillpath") == "alone?"
-        answer = {"quillpath": "alone"} if is_asked and self.is_alone else None
-        return self.scheduler.finish(request), answer
+        return self.scheduler.finish(request), answer_to(request, self.is_alone)
 
     def has_pending_block_frees(self) -> bool:
         return self.scheduler.make_room()
@@ -162,6 +146,5 @@ class QuillpathConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         return self.scheduler.wants_steps()
 
     def reset_cache(self) -> bool:
-        # vLLM asks for this when its weights may have been replaced in memory.
-        self.scheduler.decline("weights that may have changed since the engine started")
+        self.scheduler.reset()
         return True

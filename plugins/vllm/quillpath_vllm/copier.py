@@ -1,4 +1,4 @@
-"""A worker's copies between its cache and the staging memory.
+"""Copies between a cache and the staging memory.
 
 The scheduler keeps a job's blocks out of the model's reach until the job has ended, so a copy may
 run at any time after the steps that came before its own.
@@ -8,9 +8,9 @@ import queue
 import time
 from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Protocol
 
 import torch
 
@@ -20,7 +20,7 @@ from .staging import Staging
 STEP_S, BATCH_BYTES = 0.012, 16 << 20
 CUDA_HOST_REGISTER_PORTABLE = 1
 
-Pairs = list[tuple[int, int]]
+Pairs = list[tuple[int, Any]]
 
 
 @dataclass
@@ -33,11 +33,21 @@ class Job:
     pairs: Pairs
 
 
+class Place(Protocol):
+    # The slots that are copied between two looks at the clock.
+    batch: int
+
+    def mark(self) -> Any: ...
+
+    def copy(self, job: Job, pairs: Pairs) -> None: ...
+
+
 class OnHost:
     """NumPy copies on one core and without the interpreter's lock. PyTorch would start threads
     that compete with the model's."""
 
     def __init__(self, staging: Staging) -> None:
+        self.batch = _batch(staging)
         self.groups = [
             [(cached.numpy(), staged.numpy()) for cached, staged in views]
             for views in staging.beside(staging.parts)
@@ -61,9 +71,9 @@ class OnHost:
 class OnDevice:
     """Whole slots cross the bus, and one kernel for each view scatters or gathers a batch."""
 
-    def __init__(self, staging: Staging, batch: int, has_own_stream: bool) -> None:
-        self.parts, self.device = staging.parts, staging.device
-        self.scratch = self.parts.new_empty((batch, staging.part_bytes), device=self.device)
+    def __init__(self, staging: Staging, has_own_stream: bool) -> None:
+        self.parts, self.device, self.batch = staging.parts, staging.device, _batch(staging)
+        self.scratch = self.parts.new_empty((self.batch, staging.part_bytes), device=self.device)
         self.groups = [[_widened(*it) for it in views] for views in staging.beside(self.scratch)]
         self.paddings = staging.paddings(self.scratch)
         self.stream = torch.cuda.Stream(self.device) if has_own_stream else None
@@ -93,6 +103,10 @@ class OnDevice:
             torch.cuda.current_stream().synchronize()
 
 
+def _batch(staging: Staging) -> int:
+    return max(1, BATCH_BYTES // staging.part_bytes)
+
+
 def _widened(*views: Any) -> tuple[Any, ...]:
     """Kernels move an element at a time."""
     sizes = (size for it in views for size in (it.storage_offset(), it.shape[2], *it.stride()[:2]))
@@ -102,10 +116,8 @@ def _widened(*views: Any) -> tuple[Any, ...]:
 class Copier:
     """Ends jobs in their order: on a thread `beside` the steps, or else a little in each step."""
 
-    def __init__(self, staging: Staging, beside: bool) -> None:
-        self.batch = max(1, BATCH_BYTES // staging.part_bytes)
-        is_on_host = staging.device.type == "cpu"
-        self.place = OnHost(staging) if is_on_host else OnDevice(staging, self.batch, beside)
+    def __init__(self, place: Place, beside: bool) -> None:
+        self.place, self.batch = place, place.batch
         self.thread = ThreadPoolExecutor(1, "quillpath-copies") if beside else None
         self.running: deque[Future[list[None]]] = deque()
         self.waiting: deque[Iterator[None]] = deque()
@@ -133,6 +145,10 @@ class Copier:
         while self.running and self.running[0].done():
             self.running.popleft().result()
         return [self.ended.get() for _ in range(self.ended.qsize())]
+
+    def wait(self) -> None:
+        """Until the thread has ended its jobs."""
+        wait(self.running)
 
     def _run(self, job: Job, earlier_steps: Any) -> Iterator[None]:
         """Pauses before each batch."""

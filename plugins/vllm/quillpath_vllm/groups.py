@@ -42,11 +42,8 @@ def groups_of(cache: Any) -> list[Group]:
 
 
 def _group(number: int, group: Any, block_tokens: int) -> Group:
-    if manager := getattr(group, "manager_config", None):
-        specs, suffix = group.kv_cache_specs, f" in {manager.manager_cls.__name__}"
-    else:
-        alike = dict.fromkeys(group.layer_names, group.kv_cache_spec)
-        specs, suffix = getattr(group.kv_cache_spec, "kv_cache_specs", alike), ""
+    manager, specs = getattr(group, "manager_config", None), specs_of(group)
+    suffix = f" in {manager.manager_cls.__name__}" if manager else ""
     for spec in specs.values():
         name, policy = type(spec).__name__ + suffix, manager.params if manager else spec
         kind = KINDS.get(name)
@@ -66,6 +63,14 @@ def _group(number: int, group: Any, block_tokens: int) -> Group:
     return Group(number, specs, 1 if kind == "state" else None)
 
 
+def specs_of(group: Any) -> dict[str, Any]:
+    """Each layer's, by its name."""
+    if hasattr(group, "manager_config"):
+        return dict(group.kv_cache_specs)
+    alike = dict.fromkeys(group.layer_names, group.kv_cache_spec)
+    return getattr(group.kv_cache_spec, "kv_cache_specs", alike)
+
+
 def any_set(settings: Any, *names: str) -> bool:
     """For settings that only some releases have."""
     return any(getattr(settings, name, None) for name in names)
@@ -77,7 +82,7 @@ def view_pages(group: Group, layers: dict[str, Any], count: int) -> tuple[list[A
     by_storage: dict[tuple[int, int, int], dict[int, str]] = {}
     for name, spec in group.specs.items():
         layer = layers[name]
-        key = layer.untyped_storage().data_ptr(), *_measure(layer, spec, count)
+        key = layer.untyped_storage().data_ptr(), *measure(layer, spec, count)
         by_storage.setdefault(key, {})[layer.storage_offset() * layer.element_size()] = name
     views, names = [], []
     for (_, block_stride, page_bytes), placed in by_storage.items():
@@ -94,7 +99,7 @@ def view_pages(group: Group, layers: dict[str, Any], count: int) -> tuple[list[A
     return views, names
 
 
-def _measure(layer: Any, spec: Any, count: int) -> tuple[int, int]:
+def measure(layer: Any, spec: Any, count: int) -> tuple[int, int]:
     """The bytes from one block to the next, and in a page. Backends pack pages in their own ways,
     so only whole ones can be copied. Padding is left out, since it holds what other blocks left."""
     if layer.device.type not in ("cpu", "cuda"):

@@ -39,7 +39,14 @@ class Layout:
 
 def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
     try:
-        _check(config, cache, layers)
+        check(config, cache, layers)
+        caching = config.cache_config
+        untested = {
+            f"a KV cache in {caching.cache_dtype}": caching.cache_dtype not in ENCODINGS,
+            "windows in another encoding": any_set(caching, "sliding_window_cache_dtype"),
+            "speculative decoding": config.speculative_config is not None,
+        }
+        decline_any(untested)
         groups = groups_of(cache)
         for name, spec in (it for group in groups for it in group.specs.items()):
             _check_layer(config.compilation_config.static_forward_context[name], spec)
@@ -54,7 +61,18 @@ def describe(config: Any, cache: Any, layers: dict[str, Any]) -> Layout:
         raise Untested(f"vLLM {vllm.__version__} ({error})") from error
 
 
-def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
+def identify(
+    config: Any, cache: Any, layers: dict[str, Any], groups: list[Group], more: Any
+) -> str:
+    """The identity of a cache whose pages vLLM copies itself."""
+    facts = _first_facts(config, cache, groups[0], layers)
+    facts |= _further_facts(config, groups, [list(it.specs) for it in groups])
+    facts["hardware"] = _instruction_sets(facts["hardware"])
+    return json.dumps([facts, more], default=str)
+
+
+def check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
+    """Declines what is unsafe whoever copies the pages."""
     parallel, model = config.parallel_config, config.model_config
     caching, is_on_cpu = config.cache_config, any(it.device.type == "cpu" for it in layers.values())
     contexts = parallel.prefill_context_parallel_size, parallel.decode_context_parallel_size
@@ -82,10 +100,7 @@ def _check(config: Any, cache: Any, layers: dict[str, Any]) -> None:
         "context parallelism": max(contexts) > 1,
         "a worker on another host": not is_local,
         "a model without a KV cache": not cache.kv_cache_groups,
-        f"a KV cache in {caching.cache_dtype}": caching.cache_dtype not in ENCODINGS,
-        "windows in another encoding": any_set(caching, "sliding_window_cache_dtype"),
         "states that are replayed": any_set(caching, "use_replayssm"),
-        "speculative decoding": config.speculative_config is not None,
         "weights that are updated in place": config.weight_transfer_config is not None,
         "an engine without prefix caching": not caching.enable_prefix_caching,
         # Its kernels apply the last adapter to a base request that shares a step with one.
@@ -133,7 +148,7 @@ def _first_facts(config: Any, cache: Any, group: Group, layers: dict[str, Any]) 
         # Some models choose their rotary scaling by it.
         "window": model.max_model_len,
         "dtype": [model.dtype, model.quantization, model.quantization_config, layer.dtype],
-        "backend": attention.attn_backend.get_name(),
+        "backend": attention.get_attn_backend().get_name(),
         "hardware": _hardware(layer.device),
         "page": [spec, cache.kv_cache_layout, layer.shape[1:]],
         "rank": config.parallel_config.rank,

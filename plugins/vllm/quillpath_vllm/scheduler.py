@@ -1,24 +1,28 @@
-"""Decides which blocks the workers copy.
+"""Decides which blocks are copied.
 
 The bridge owns the slots, and lends them in *leases*. It *offers* a load's blocks in pieces, as it
-verifies them. Or it asks for an *export* of cached blocks. Each lease is returned once the workers
-are done with it.
+verifies them. Or it asks for an *export* of cached blocks. Each lease is returned once its copies
+have ended.
 """
 
+import logging
 import time
-from collections.abc import Callable
-from concurrent.futures import Future
-from dataclasses import asdict, dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import asdict, dataclass, field
 from functools import partial
 from typing import Any
 
-from .cache import Cache, Load
+from .cache import Cache, Copy, Load
 from .copier import Job
 from .link import Link
 from .staging import Description
+from .weights import read_weights
+
+# vLLM prints only the loggers below its own.
+log = logging.getLogger("vllm.quillpath")
 
 # The newest protocol that this speaks, and the oldest. The bridge's protocol.rs has the rules.
-PROTOCOL, REQUIRES, HYBRIDS_REQUIRE = 3, 2, 3
+PROTOCOL, REQUIRES, LOOKAHEAD_REQUIRES = 4, 3, 4
 RELEASE = "0.2.0"
 # A bridge offers each piece within 6 s. One that has not is frozen, and the rest is computed.
 PATIENCE_S = 6.5
@@ -45,25 +49,40 @@ class Open:
     request: Any
     permit: str
     fewest_tokens: int
-    # Blocks that the bridge has been told of, that it has been asked to save, and that hit.
-    told: int = 0
+    # The blocks that the bridge has been told of.
+    names: list[bytes] = field(default_factory=list)
+    # How many it has been asked to save, and how many hit.
     to_save: int = 0
     hit: int = 0
+    # The tokens that it had on the device when it was last matched.
+    cached: int = 0
     # The shortest hit from which a load set out, and the furthest that one got.
     own: int = 0
     reached: int = 0
     open_saves: int = 0
     asks: int = 0
     has_begun: bool = False
+    # For each open save, what frees the blocks that the cache keeps for it.
+    kept: list[Callable[[], None]] = field(default_factory=list)
+
+    def let_go(self) -> None:
+        while self.kept:
+            self.kept.pop()()
 
 
 class Scheduler:
     def __init__(
-        self, link: Link, pool: Any, found: Description | str, weights: Future[str] | None
+        self, config: Any, found: Description | str, cache: Callable[[Description], Cache]
     ) -> None:
-        self.link, self.found, self.weights = link, found, weights
-        if isinstance(found, Description):
-            self.cache, self.block_tokens = Cache(pool, found), found.block_tokens
+        """Text in place of a description is the reason for moving no blocks."""
+        path = config.kv_transfer_config.kv_connector_extra_config["socket"]
+        rank = config.parallel_config.data_parallel_index
+        self.link, self.found = Link(path + (f".{rank}" if rank else "")), found
+        if isinstance(found, str):
+            log.warning("No blocks will be moved, since this is untested: %s", found)
+        else:
+            self.cache, self.block_tokens = cache(found), found.block_tokens
+            self.weights = read_weights(config)
         self.open: dict[str, Open] = {}
         self.loads: dict[str, Load] = {}
         # Offers may yet come under these names, and must not be taken for another load's.
@@ -75,8 +94,8 @@ class Scheduler:
         # The next step's jobs, and exports of blocks that it may have yet to compute.
         self.next: list[Job] = []
         self.later: list[Job] = []
-        # The leases that the workers have yet to finish: their blocks, and what then happens.
-        self.copying: dict[int, tuple[int, Callable[[], None]]] = {}
+        # The leases that are being copied, and the loads of those that were offered.
+        self.copying: dict[int, tuple[Copy, Load | None, int]] = {}
         self.awake_until = self.saving_until = 0.0
         self.is_bridge_silent = False
 
@@ -85,26 +104,33 @@ class Scheduler:
         self._forget()
         self.link.send("declined", protocol=PROTOCOL, reason=reason)
 
+    def reset(self) -> None:
+        """vLLM asks for this when its weights may have been replaced in memory."""
+        self.decline("weights that may have changed since the engine started")
+
     def match(self, request: Any, cached: int) -> bool:
         """Whether the request may begin, with so many tokens cached. Otherwise it has a load."""
         self._poll()
         it = self.open.get(name := request.request_id) or self._open(request)
         if not it or it.has_begun:
             return True
-        it.hit = cached // self.block_tokens
+        it.cached = cached
         if name in self.loads:
             return False
-        end = min(it.told, _longest_hit(request) // self.block_tokens)
+        end = min(len(it.names), _longest_hit(request) // self.block_tokens)
+        it.hit = self.cache.longest_hit(it.names, cached // self.block_tokens, end)
         is_worthwhile = (end - it.hit) * self.block_tokens > it.fewest_tokens
         is_due = not it.asks or (it.asks < MAX_ASKS and it.hit < it.reached)
         is_barred = self.is_bridge_silent or name in self.unanswered
         return not (is_worthwhile and is_due and not is_barred and self._load(it, end))
 
-    def begin(self, request: Any) -> None:
+    def begin(self, request: Any, from_host: int) -> None:
+        """vLLM brings so many more of its tokens from the host tier."""
         it = self.open.get(name := request.request_id)
         if not it or it.has_begun:
             return
         it.has_begun, self.prefilling[name] = True, it
+        it.hit = (it.cached + from_host) // self.block_tokens
         held = min(it.own, it.hit) if it.reached else it.hit
         loaded = max(0, min(it.reached, it.hit) - held)
         self.link.send("began", request=name, held=held, loaded=loaded, hit=it.hit)
@@ -113,7 +139,8 @@ class Scheduler:
         """The jobs that start with this step, and the finished requests that it releases. vLLM
         already counts the blocks that the step `computes` as cached."""
         for name, it in list(self.prefilling.items()):
-            if it.request.num_tokens > it.request.num_prompt_tokens:
+            has_token = it.request.num_tokens > it.request.num_prompt_tokens
+            if has_token and self.cache.has_received(it.request):
                 self._save(self.prefilling.pop(name))
         self._poll()
         self.steps += 1
@@ -123,7 +150,7 @@ class Scheduler:
             if not it.open_saves or (time.monotonic() > until and self.steps > last_step)
         ]
         for name in released:
-            del self.holding[name]
+            self.holding.pop(name)[0].let_go()
         jobs, self.next = (self.next, self.later) if computes else (self.next + self.later, [])
         self.later = []
         return jobs, released
@@ -133,9 +160,11 @@ class Scheduler:
         self.next, self.later = self.next + self.later, []
 
     def copied(self, lease: int, seconds: float) -> None:
-        blocks, then = self.copying.pop(lease)
-        then()
-        self.link.send("done", lease=lease, blocks=blocks, seconds=seconds)
+        copy, load, first = self.copying.pop(lease)
+        copy.then()
+        if load:
+            load.pieces, load.reached = load.pieces - 1, max(load.reached, first + len(copy.pairs))
+        self.link.send("done", lease=lease, blocks=len(copy.pairs), seconds=seconds)
         self._linger()
 
     def finish(self, request: Any) -> bool:
@@ -155,8 +184,7 @@ class Scheduler:
 
     def make_room(self) -> bool:
         """A running request lacks memory. Returns whether some may soon come free."""
-        if load := next((it for it in reversed(self.loads.values()) if it.blank), None):
-            self.cache.release(load.take(YIELDED_BLOCKS))
+        any(it.give_back(YIELDED_BLOCKS) for it in reversed(self.loads.values()))
         return self.holds_blocks()
 
     def holds_blocks(self) -> bool:
@@ -178,6 +206,8 @@ class Scheduler:
         # vLLM reads an adapter's files again whenever it has evicted it, and swaps its weights
         # under running requests. So nothing says which weights its blocks were computed with.
         is_plain = request.prompt_embeds is None and request.lora_request is None
+        # Blocks that a prefiller sends have passed no check.
+        is_plain &= not request.kv_transfer_params.get("do_remote_prefill")
         is_usable = not isinstance(self.found, str) and self.link.has_room()
         if request.num_preemptions or not (is_plain and is_usable):
             return None
@@ -187,27 +217,35 @@ class Scheduler:
         return it
 
     def _tell(self, it: Open) -> None:
-        """Sends the tokens of the request's new blocks, and the engine's hashes of them."""
-        request, size = it.request, self.block_tokens
+        """Sends the tokens of the request's new blocks, and the cache's names for them."""
+        request, size, ahead = it.request, self.block_tokens, self.cache.lookahead
+        told, tokens = len(it.names), request.all_token_ids
+        names = self.cache.names(request, told)
         # Tokens do not say what an image shows, so blocks from the first one on stay in the engine.
-        media = [feature.mm_position.offset // size for feature in request.mm_features or []]
-        end = min([len(request.block_hashes), *media])
-        if end > it.told:
-            tokens = request.all_token_ids[it.told * size : end * size]
-            hashes = [name.hex() for name in request.block_hashes[it.told : end]]
-            self.link.send("blocks", request=request.request_id, tokens=tokens, hashes=hashes)
-            it.told = end
+        media = [(one.mm_position.offset - ahead) // size for one in request.mm_features or []]
+        if (end := min([told + len(names), *media])) <= told:
+            return
+        it.names += names[: end - told]
+        ends = range((told + 1) * size, end * size + 1, size) if ahead else []
+        self.link.send(
+            "blocks",
+            request=request.request_id,
+            tokens=tokens[told * size : end * size],
+            hashes=[name.hex() for name in it.names[told:]],
+            ahead=[tokens[at : at + ahead] for at in ends],
+        )
+
+    def _ends(self, it: Open, places: Iterable[int]) -> Iterator[int]:
+        """Those at which a hit may end."""
+        return filter(partial(self.cache.may_end_at, it.names), places)
 
     def _load(self, it: Open, end: int) -> bool:
         """Returns whether blocks are on their way. Without memory for them, vLLM has none for the
         request either, and asks again."""
-        name, hashes = it.request.request_id, it.request.block_hashes
-        # A hybrid model's may reach beyond the hit, for want of a window or a state.
-        held = self.cache.leading(hashes[:end])
-        first = len(held)
-        if any(load.covers(hashes, first) for load in self.loads.values() if first < end):
+        name, first = it.request.request_id, self.cache.held_to(it.names[:end], it.hit)
+        if any(load.covers(it.names, first) for load in self.loads.values() if first < end):
             return True
-        if load := self.cache.reserve(it.request, it.hit, held, end):
+        if load := self.cache.reserve(it.request, it.names, it.hit, range(first, end)):
             self.loads[name] = load
             self.unanswered.add(name)
             it.own, it.asks = min(it.own, it.hit) if it.asks else it.hit, it.asks + 1
@@ -215,35 +253,34 @@ class Scheduler:
         return load is not None
 
     def _offered(self, offer: dict[str, Any]) -> None:
-        lease, slots, group = offer["lease"], offer["slots"], offer.get("group", 0)
+        lease, first, group = offer["lease"], offer["first"], offer.get("group", 0)
         if not offer.get("more"):
             self.unanswered.discard(offer["request"])
         if load := self.loads.get(offer["request"]):
             load.expects_more, load.heard_at = offer.get("more", False), time.monotonic()
-        if not load or not (blocks := load.take(len(slots))):
+        if not load or not (copy := load.take(group, first, offer["slots"])):
             return self.link.send("done", lease=lease, blocks=0)
         load.pieces += 1
-        self.next.append(Job(lease, group, True, _pairs(slots, blocks)))
-        self.copying[lease] = len(blocks), partial(load.fill, group, offer["first"], blocks)
+        self.next.append(Job(lease, group, True, copy.pairs))
+        self.copying[lease] = copy, load, first
 
     def _export(self, export: dict[str, Any]) -> None:
-        lease, group = export["lease"], export.get("group", 0)
-        hashes = [] if isinstance(self.found, str) else export["hashes"]
-        if not (blocks := self.cache.leading(map(bytes.fromhex, hashes), group)):
+        lease, group, slots = export["lease"], export.get("group", 0), export["slots"]
+        names = list(map(bytes.fromhex, export["hashes"]))
+        if isinstance(self.found, str) or not (copy := self.cache.export(names, group, slots)):
             return self.link.send("done", lease=lease, blocks=0)
-        self.cache.pool.touch(blocks)
-        self.later.append(Job(lease, group, False, _pairs(export["slots"], blocks)))
-        self.copying[lease] = len(blocks), partial(self.cache.release, blocks)
+        self.later.append(Job(lease, group, False, copy.pairs))
+        self.copying[lease] = copy, None, 0
 
     def _save(self, it: Open) -> None:
         request = it.request
-        ends = partial(filter, partial(self.cache.may_end_at, request.block_hashes))
-        if not (last := next(ends(range(it.told, it.to_save, -1)), None)):
+        if not (last := next(self._ends(it, range(len(it.names), it.to_save, -1)), None)):
             return
         # vLLM keeps a hybrid model's state at a prompt's end, and where it parts from another.
         fork = request.shared_prefix_boundary // self.block_tokens
-        forks = ends([fork] if it.to_save < fork < last else [])
-        self.link.send("computed", request=request.request_id, ends=[*forks, last])
+        ends = [*self._ends(it, [fork] if it.to_save < fork < last else []), last]
+        self.link.send("computed", request=request.request_id, ends=ends)
+        it.kept.append(self.cache.keep(it.names, it.to_save, ends))
         it.to_save, it.open_saves, self.open_saves = last, it.open_saves + 1, self.open_saves + 1
         self.saving_until = time.monotonic() + SAVE_PATIENCE_S
 
@@ -252,17 +289,20 @@ class Scheduler:
 
     def _end_load(self, name: str) -> None:
         if load := self.loads.pop(name, None):
+            load.is_over = True
             load.end()
             self.open[name].reached = max(self.open[name].reached, load.reached)
 
     def _forget(self) -> None:
         for name in list(self.loads):
             self._end_load(name)
+        for it in [*self.open.values(), *(it for it, _, _ in self.holding.values())]:
+            it.let_go()
         self.open, self.prefilling, self.unanswered = {}, {}, set()
         self.open_saves, self.is_bridge_silent = 0, False
 
     def _poll(self) -> None:
-        # A new bridge takes every slot for its own, so the workers must first be done with them.
+        # A new bridge takes every slot for its own, so all copies must first have ended.
         if not self.link.socket and not self.copying:
             self._connect()
         if self.link.flush():
@@ -281,6 +321,8 @@ class Scheduler:
                     self.open_saves -= 1
                     if it := self.holding[name][0] if name in self.holding else self.open.get(name):
                         it.open_saves -= 1
+                        if not it.open_saves:
+                            it.let_go()
         for name, load in list(self.loads.items()):
             if load.expects_more and now - load.heard_at > PATIENCE_S:
                 self.is_bridge_silent, load.expects_more = True, False
@@ -291,13 +333,24 @@ class Scheduler:
         if isinstance(self.found, str):
             if self.link.connect(None):
                 self.decline(self.found)
-        elif self.weights and self.weights.done():
+        elif self.weights.done():
             if error := self.weights.exception():
                 self.decline(str(error))
             elif self.link.connect(self.found.memory):
-                requires = HYBRIDS_REQUIRE if self.found.reaches else REQUIRES
+                requires = LOOKAHEAD_REQUIRES if self.cache.lookahead else REQUIRES
                 own = {"protocol": PROTOCOL, "requires": requires, "release": RELEASE}
                 self.link.send("hello", weights=self.weights.result(), **own, **asdict(self.found))
+
+
+def check_settings(settings: dict[str, Any]) -> None:
+    if not isinstance(settings.get("socket"), str):
+        raise ValueError('kv_connector_extra_config needs "socket", the --engine-socket path')
+
+
+def answer_to(request: Any, is_alone: bool) -> dict[str, str] | None:
+    """A bridge asks this before it lets tenants share an engine that has a connector."""
+    is_asked = (request.kv_transfer_params or {}).get("quillpath") == "alone?"
+    return {"quillpath": "alone"} if is_asked and is_alone else None
 
 
 def _longest_hit(request: Any) -> int:
@@ -305,7 +358,3 @@ def _longest_hit(request: Any) -> int:
     if hasattr(request, "get_max_cache_hit_length"):
         return int(request.get_max_cache_hit_length())
     return 0 if getattr(request, "skip_reading_prefix_cache", False) else request.num_tokens - 1
-
-
-def _pairs(slots: list[int], blocks: list[Any]) -> list[tuple[int, int]]:
-    return [(slot, block.block_id) for slot, block in zip(slots, blocks, strict=False)]

@@ -19,6 +19,8 @@ from .layout import Layout
 # Linux's values. A Python that was built for an old C library, as conda's is, has none of these
 # names, and no `os.memfd_create`.
 MFD_CLOEXEC, MFD_ALLOW_SEALING, F_ADD_SEALS, F_SEAL_SHRINK = 1, 2, 1033, 2
+# About as much as a fast link brings during a few long steps.
+DEFAULT_STAGING_GIB = 4
 
 
 @dataclass
@@ -51,9 +53,10 @@ def joined(ranks: list[Description | str]) -> Description | str:
     )
 
 
-def allocate(layout: Layout, ranks: int, most_bytes: int) -> str:
-    """Returns a path that only this user can open. The memory goes away with its last process."""
-    count, block_bytes = len(layout.views[0][0]), ranks * part_bytes(layout)
+def allocate(block_bytes: int, count: int, settings: dict[str, Any]) -> str:
+    """Makes up to `count` slots, and returns a path that only this user can open. The memory goes
+    away with its last process."""
+    most_bytes = int(float(settings.get("staging_gib", DEFAULT_STAGING_GIB)) * 2**30)
     libc = ctypes.CDLL(None, use_errno=True)
     if (fd := libc.memfd_create(b"quillpath", MFD_CLOEXEC | MFD_ALLOW_SEALING)) < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -36,11 +36,18 @@ def mark_path() -> None:
 def read_weights(config: Any) -> Future[str]:
     """Reads in the background, since a large model takes minutes. It may end in `Untested`."""
     started = _process_start() + START_SLACK_S
-    return ThreadPoolExecutor(1, "quillpath-weights").submit(_model_digest, config, started)
+    return ThreadPoolExecutor(1, "quillpath-weights").submit(_all_digests, config, started)
 
 
-def _model_digest(config: Any, started: float) -> str:
-    model = config.model_config
+def _all_digests(config: Any, started: float) -> str:
+    """A drafter's pages lie in the same blocks as its model's."""
+    models = {config.model_config.model: config.model_config}
+    if drafter := getattr(config.speculative_config, "draft_model_config", None):
+        models.setdefault(drafter.model, drafter)
+    return " ".join(_model_digest(config, it, started) for it in models.values())
+
+
+def _model_digest(config: Any, model: Any, started: float) -> str:
     if not (folder := Path(model.model)).is_dir():
         return _digest(_files(_snapshot(model, config.load_config)))
     marks = config.kv_transfer_config.kv_connector_extra_config.get(MARKS, [])

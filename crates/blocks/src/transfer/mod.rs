@@ -164,12 +164,13 @@ impl Transfer {
     ///
     /// A store takes a block only if it holds the earlier ones of its chunk.
     pub fn write(&self, chain: &Chain, from: usize, blocks: &[&[u8]], deadline: Instant) -> usize {
-        assert!(blocks.iter().all(|it| it.len() == chain.layout.block_bytes()));
+        let block_bytes = blocks.first().map_or(0, |it| it.len());
+        assert!(blocks.iter().all(|it| it.len() == block_bytes));
         let (began, wanted) = (Instant::now(), from..from + blocks.len());
         let locate =
             |deadline| self.locate(chain, (wanted.clone(), 0), (Purpose::Write, &[]), deadline);
         let count = |found: &[Located]| found.iter().map(|it| it.held().len()).sum();
-        let (found, block_bytes) = (locate(halfway_to(deadline)), chain.layout.block_bytes());
+        let found = locate(halfway_to(deadline));
         let lacks = |it: &&Located| it.held_to.is_some_and(|end| it.wanted.contains(&end));
         // A store holds a block back until the one before it has come. So a chunk's blocks go on
         // one link, unless they are large and the chunks are too few to fill the links.
@@ -184,7 +185,7 @@ impl Transfer {
             self.links.with_link(&store.address, deadline, |link| {
                 for at in parts.into_iter().flatten() {
                     let (block, record_bytes) =
-                        (chain.write(at, self.sealer.id), record_bytes(chain));
+                        (chain.write(at, self.sealer.id), record_bytes(block_bytes));
                     self.pacer.pay(link, Direction::ToStore, chain.layout.block_tokens())?;
                     let (name, bytes) = ((chain, chain.keys[at]), blocks[at - from]);
                     if is_large {
@@ -290,7 +291,7 @@ impl Transfer {
         let request = match holder {
             Holder::Stores => ToBulk::Read {
                 blocks: slots.iter().map(|(at, _)| name(*at)).collect(),
-                record_bytes: record_bytes(chain),
+                record_bytes: record_bytes(chain.layout.block_bytes()),
             },
             Holder::Peer(_) => ToBulk::Copy {
                 node: node.name.clone(),
@@ -338,8 +339,8 @@ impl Transfer {
     }
 }
 
-fn record_bytes(chain: &Chain) -> u32 {
-    (chain.layout.block_bytes() + DIGEST_BYTES) as u32
+fn record_bytes(block_bytes: usize) -> u32 {
+    (block_bytes + DIGEST_BYTES) as u32
 }
 
 /// A store that is silent must leave time for the blocks on the others.

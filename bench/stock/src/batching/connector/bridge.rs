@@ -37,17 +37,10 @@ struct Terms {
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum FromBridge {
-    Offer(Offer),
+    Welcome {},
+    Offer { request: String, lease: u64, first: usize, slots: Vec<usize>, more: bool },
     Export { lease: u64, hashes: Vec<String>, slots: Vec<usize> },
     Saved {},
-}
-
-#[derive(Deserialize)]
-struct Offer {
-    request: String,
-    lease: u64,
-    first: usize,
-    slots: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -55,7 +48,9 @@ struct Open {
     fewest_tokens: usize,
     asks: u32,
     asked_at: Option<Instant>,
-    offer: Option<Offer>,
+    /// The pages that have been offered, from `first` on.
+    loaded: Vec<u8>,
+    first: usize,
     has_begun: bool,
 }
 
@@ -80,7 +75,7 @@ impl Bridge {
         std::thread::spawn(move || {
             carry(&socket, &shared, unsent, &heard).expect("the link to the bridge failed");
         });
-        let hello = json!({"hello": {"protocol": 2, "identity": "batching", "weights": "stand-in",
+        let hello = json!({"hello": {"protocol": 3, "identity": "batching", "weights": "stand-in",
             "block_tokens": PAGE_TOKENS, "block_bytes": page_bytes, "slots": SLOTS,
             "engine_blocks": pages}});
         _ = outbox.send(hello.to_string());
@@ -99,6 +94,12 @@ impl Bridge {
 
     fn place(&self, slot: usize) -> u64 {
         (slot * self.page_bytes) as u64
+    }
+
+    fn read(&self, slot: usize) -> Vec<u8> {
+        let mut page = vec![0; self.page_bytes];
+        self.memory.read_exact_at(&mut page, self.place(slot)).expect("a slot is in the memory");
+        page
     }
 
     /// Tells the bridge of a request that carries its permit.
@@ -159,15 +160,15 @@ impl Connector for Bridge {
             return false;
         };
         // The engine may have evicted the start of the prompt while its rest was fetched.
-        if let Some(offer) = it.offer.take_if(|offer| offer.first > held) {
-            self.end_lease(offer.lease, 0);
+        if it.first > held {
+            it.loaded.clear();
         }
         let end = request.loadable_pages();
         let is_worthwhile = end.saturating_sub(held) * PAGE_TOKENS > it.fewest_tokens;
-        let is_due = it.offer.is_none() && it.asked_at.is_none() && !it.has_begun;
+        let is_due = it.loaded.is_empty() && it.asked_at.is_none() && !it.has_begun;
         let asks = is_worthwhile && is_due && it.asks < MAX_ASKS;
         if asks {
-            (it.asks, it.asked_at) = (it.asks + 1, Some(Instant::now()));
+            (it.asks, it.asked_at, it.first) = (it.asks + 1, Some(Instant::now()), held);
             self.send(json!({"ask": {"request": name, "first": held, "end": end}}));
         }
         self.open.insert(name, it);
@@ -175,17 +176,12 @@ impl Connector for Bridge {
     }
 
     fn begin(&mut self, request: &Request, held: usize) -> Vec<u8> {
-        let (name, mut bytes) = (request.id.to_string(), Vec::new());
-        let Some(it) = self.open.get_mut(&name).filter(|it| !it.has_begun) else { return bytes };
+        let name = request.id.to_string();
+        let Some(it) = self.open.get_mut(&name).filter(|it| !it.has_begun) else { return vec![] };
         (it.has_begun, it.asked_at) = (true, None);
-        if let Some(Offer { lease, first, slots, .. }) = it.offer.take() {
-            let slots = slots.get(held - first..).unwrap_or_default();
-            bytes.resize(slots.len() * self.page_bytes, 0);
-            for (page, &slot) in bytes.chunks_mut(self.page_bytes).zip(slots) {
-                self.memory.read_exact_at(page, self.place(slot)).expect("a slot is in the memory");
-            }
-            self.end_lease(lease, 0);
-        }
+        let pages = std::mem::take(&mut it.loaded);
+        let rest = held.checked_sub(it.first).and_then(|had| pages.get(had * self.page_bytes..));
+        let bytes = rest.unwrap_or_default().to_vec();
         let loaded = bytes.len() / self.page_bytes;
         self.send(json!({"began": {"request": name, "held": held, "loaded": loaded}}));
         bytes
@@ -201,18 +197,25 @@ impl Connector for Bridge {
 
     fn close(&mut self, request: &Request) {
         let name = request.id.to_string();
-        let Some(it) = self.open.remove(&name) else { return };
-        it.offer.into_iter().for_each(|offer| self.end_lease(offer.lease, 0));
-        self.send(json!({"close": {"request": name}}));
+        if self.open.remove(&name).is_some() {
+            self.send(json!({"close": {"request": name}}));
+        }
     }
 
     fn step(&mut self, pool: &Pool) -> bool {
         while let Ok(message) = self.inbox.try_recv() {
             match message {
-                FromBridge::Offer(offer) => match self.open.get_mut(&offer.request) {
-                    Some(it) if !it.has_begun => (it.asked_at, it.offer) = (None, Some(offer)),
-                    _ => self.end_lease(offer.lease, 0),
-                },
+                FromBridge::Welcome {} => {}
+                FromBridge::Offer { request, lease, first, slots, more } => {
+                    let pages = Vec::from_iter(slots.iter().flat_map(|&slot| self.read(slot)));
+                    if let Some(it) = self.open.get_mut(&request).filter(|it| !it.has_begun) {
+                        it.asked_at = more.then(Instant::now);
+                        if first == it.first + it.loaded.len() / self.page_bytes {
+                            it.loaded.extend(pages);
+                        }
+                    }
+                    self.end_lease(lease, 0);
+                }
                 FromBridge::Export { lease, hashes, slots } => {
                     let pages = hashes.iter().zip(slots);
                     let filled = pages.map_while(|(hash, slot)| self.export(pool, hash, slot));

@@ -1,0 +1,72 @@
+# The store behind vLLM's host tier
+
+## The problem
+
+The connector copies pages itself, so it must know each kind of cache, and it declined most that agents' fleets use: speculation, sparse and
+compressed attention, Mamba, and any second connector, which ruled out split prefill. vLLM's own offloading already copies all of those to
+rows in host memory. [We had chosen against it](kv-plugin.md) for 0.11 s on a CPU. **Nothing here has run on a GPU.** One was asked for again,
+and none could be started, so the connector's CUDA copier keeps its cautious default.
+
+## Where to attach
+
+| Option | Verdict |
+|---|---|
+| A `SecondaryTierManager`, vLLM's hook for this | Not built again. It is asked about one key at a time and sees no tokens, so it needs a subclass of the connector anyway. Its lookups and pushed stores would need a second protocol, or a second copy of the rules for asking, patience and saving. It takes rows before the bytes have come, so other requests wait on a slow store. Its constructor and its jobs changed between 0.32 and 0.36 |
+| Fill and read the host tier through the calls that secondary tiers' jobs use | Chosen. The host tier becomes one more `Cache` of the same scheduler. The bridge verifies first, a row is then written, and vLLM simply hits. Lending to peers, hybrids' windows, pacing and purges came with no new code. Those five calls are the same in both releases |
+
+The price is that it reads three things that are no interface: a row's layout, a request's record, and the tensors that a worker registers.
+If a layout changed, part of a block could be left out with no digest noticing. So releases that have not run here are declined.
+
+## What a row holds
+
+A row is as wide as the widest group, and nothing clears it. Its unused part holds an earlier block, perhaps another tenant's. No engine would read that,
+but it would be stored under the wrong tenant and outlive a purge. So only each group's own spans are saved, and the fake fills the rest with a marker that no stored file may have.
+
+Groups may have chunks of different lengths. A stored block ends where all do, and has every row of full attention in it.
+
+## Blocks that depend on later tokens
+
+In 0.36 a drafter's page depends on the token after its block, and vLLM's key covers that. Routers' keys do not.
+
+| Option | Verdict |
+|---|---|
+| Bind a record to vLLM's key itself | That key covers the salt, which has an era that differs between bridges, so engines would share nothing. We bind to what it covers: the namespace, the tokens and the lookahead. Media and adapters stay in the engine. Rows are found and filed by vLLM's key |
+| Keep the lookahead in the record, and compare it | Safe, but the first writer keeps the name. Prompts that part exactly after a block, one fork in 16, could never load past it. A test showed 1,024 tokens loaded of 2,944 |
+| The same only at chunks' ends, whose names routers need | Built. One fork in 1,024 is stuck, which by arithmetic is a tenth of the conversations of 100 turns that each fork |
+| Report the other version as damaged | It would raise alerts about disks |
+| Every key covers the lookahead, and a record of one byte under routers' name ends each chunk | Chosen. It costs a file a chunk. Credit can outlast its blocks by a little, or be for another continuation, which costs a recompute |
+
+## Running it on a CPU
+
+vLLM has no host tier on a CPU. `bench/kv/host_tier_on_cpu.py` replaces the device's batched copy by `memmove`, and its streams and events by finished ones.
+The connector, the manager, the shared rows and all address arithmetic are vLLM's. So the order of real asynchronous copies is untested.
+
+0.32 is the wheel for CPUs. 0.36 has none, so its Python ran over 0.32's kernels, with nine more compiled from its source and the model runner that it uses on Arm.
+No drafter was run there, so a real lookahead has not been tried. Nor has sparse or compressed attention.
+
+| `setups.py --tier`, 48 answers each | Largest drift | A wrong block's |
+|---|--:|--:|
+| Plain, on 0.32 and 0.36 | 0.000004 | 0.24 |
+| Sliding windows, on both | 0.000002 | 0.38 |
+| EAGLE, and n-grams | 0.000004 | 0.11 |
+| Gated DeltaNet, and FP8 | 0 | 0.03 |
+| Two ranks, and asynchronous scheduling | 0.000005 | 0.17 |
+| Latent attention, on both | 0.018, and 0 from vLLM's own hit | 0.16 |
+| `split_prefill.py` on 0.36, six answers whose prefiller loaded them | 0.000003 | |
+
+On 0.32, latent attention missed the script's limit of a tenth of a wrong block's drift. So did the older connector, with 0.019: vLLM's own hit differs so from its recompute.
+
+## What went wrong on the way
+
+| What we did | What happened | Now |
+|---|---|---|
+| Trusted the host tier to keep a new prompt until its save | Beside three loading clients, two hazards' prompts never reached the store | A save pins its rows, for as long as the connector holds a request. The fake also lacked vLLM's retries when the tier is full, and both were changed at once |
+| Named the class only by its module | Beside NIXL, vLLM's metrics looked it up by name, and the server died at its first answer | It registers itself |
+| Allowed a partner called `NixlConnector` | That is an alias, so both engines were declined | The class's real name |
+| Left a prefiller's request as it was | The split replaced `kv_transfer_params`, and the permit with it | The permit is kept. A decoder's copies have none and a salt of their own, so no unchecked block is sealed |
+
+## Could it replace the connector?
+
+Not yet. vLLM has no host tier on a CPU, the only place where either has run, and blocks that are stored under the connector's names would go cold.
+Once it has run on a GPU, dropping the connector would delete `connector.py`, `pool.py`, both copiers, the staging views and the lists of kinds in `groups.py` and `layout.py`,
+which are about 650 lines, with `tests/vllm_pages.py` and the only CUDA code that we have.
