@@ -2,17 +2,21 @@ import gc
 import os
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from clients import KEYS
 from cluster import ROOT, binary, up
-from fleet import Fleet
+from fleet import Fleet, in_background
 from world import World
 
 # Most scripted engines render no chats. Tests of the check give their bridges `UNTRUSTED`.
 os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
+# A fast worker gives a store 25 ms before it computes the blocks itself, and a bridge 0.5 s.
+PATIENCE_MS = "4000"
+STALLS = []
 
 
 def pytest_collection_finish():
@@ -21,6 +25,26 @@ def pytest_collection_finish():
     To search the imported modules and the collected tests too would take 0.4 s each time.
     """
     gc.freeze()
+    in_background(watch_for_stalls)
+
+
+def watch_for_stalls():
+    while True:
+        due = time.time() + 0.05
+        time.sleep(0.05)
+        if (woke := time.time()) > due + 0.2:
+            STALLS.append((due, woke))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(call):
+    """A failure says when the test's own process stood still. That excuses nothing."""
+    report = yield
+    if report.failed and hasattr(report.longrepr, "addsection"):
+        during = [(at - call.start, end - at) for at, end in STALLS if end > call.start]
+        said = ", ".join(f"{length:.1f} s at {at:.1f} s" for at, length in during)
+        report.longrepr.addsection(f"stalls in its {call.duration:.1f} s", said or "none")
+    return report
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -34,10 +58,17 @@ def own_default_folders(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
 
 
+@pytest.fixture(autouse=True)
+def patience(request, monkeypatch):
+    if request.node.get_closest_marker("patient"):
+        monkeypatch.setenv("QUILLPATH_PATIENCE_MS", PATIENCE_MS)
+
+
 @pytest.fixture(scope="session")
 def cluster():
     """A light cluster for every test that leaves its nodes running. Others start their own."""
     nodes = ["--routers", 2, "--workers", 3, "--stores", 2, "--store-blocks", 200_000]
+    nodes += [f"--worker-arg=--patience-ms={PATIENCE_MS}"]
     with up(*nodes, "--profile", "light", "--test-hooks", tenants=KEYS) as cluster:
         yield cluster
 

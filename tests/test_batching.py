@@ -52,6 +52,7 @@ def fleet(tmp_path_factory):
         yield Fleet(tmp_path_factory.mktemp("b"), stack)
 
 
+@pytest.mark.patient
 def test_a_second_engine_loads_through_its_bridge_no_faster_than_the_pace(fleet):
     first, prompt = fleet.bridged("a"), prompt_of(1, TOKENS)
     assert is_right(complete(fleet.router, prompt), prompt)

@@ -3,10 +3,13 @@
 import os
 import signal
 
+import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
 from fleet import credit
 from world import answered, cell_of, cells_at
+
+pytestmark = pytest.mark.patient
 
 BLOCKS = 64 * 20 + 10
 

@@ -3,8 +3,11 @@
 import json
 import zlib
 
+import pytest
 from clients import prompt_of, quillpath
 from tenancy import cached, change, list_keys, purge, takes, tenant, with_id, write
+
+pytestmark = pytest.mark.patient
 
 PROMPT = prompt_of("barred", 256)
 BARRED = 7

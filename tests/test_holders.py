@@ -10,6 +10,8 @@ from fleet import metric
 from tenancy import cached, change, list_keys, send, show, swap, takes, tenant, with_id, write
 from test_store_damage import held
 
+pytestmark = pytest.mark.patient
+
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
 BLOCKS = WHOLE // 16
 

@@ -15,6 +15,8 @@ from tenancy import awaits, cached, forget, list_keys, pending, purge, send, tak
 from test_removals import PROMPT, WHOLE, remove
 from world import cells_at, sees
 
+pytestmark = pytest.mark.patient
+
 #: Longer than a router that has its own ledger waits for others.
 PATIENCE = 4
 

@@ -10,6 +10,8 @@ from cluster import binary, eventually
 from fleet import metric
 from tenancy import cached, change, in_term, list_keys, purge, show, swap, takes, tenant, with_id
 
+pytestmark = pytest.mark.patient
+
 PROMPT = prompt_of("removal", 256)
 
 

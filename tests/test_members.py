@@ -20,6 +20,8 @@ from test_removals import PROMPT, WHOLE, filled, remove
 from test_store_damage import on_disk
 from world import answered, cell_of, cells_at, sees
 
+pytestmark = pytest.mark.patient
+
 
 def write_checked(path, contents):
     text = json.dumps(contents, separators=(",", ":"))

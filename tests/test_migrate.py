@@ -23,6 +23,8 @@ from tenancy import cached, forget, pending, purge, send, takes
 from test_store_restores import restore, tree
 from test_upgrade import LATER, SLOW, archive, held, migrate, secret_of, start
 
+pytestmark = pytest.mark.patient
+
 #: The tokens of `BEFORE` and of `AFTER` that each living tenant has in the stores.
 KEPT = {"kept": [1024, 1024], "rotated": [1024, 1024], "purged": [0, 1024], "back": [0, 1024]}
 

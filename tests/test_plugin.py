@@ -67,6 +67,7 @@ def sources(**loaded):
 
 
 @pytest.mark.parametrize("ranks", [1, 3])
+@pytest.mark.patient
 def test_a_prefix_comes_from_a_peer_or_the_store_and_every_account_says_which(start, ranks):
     with start(*2 * [[f"--ranks={ranks}"]]) as fleet:
         prompt = stored(fleet)
@@ -91,6 +92,7 @@ def test_a_prefix_comes_from_a_peer_or_the_store_and_every_account_says_which(st
         assert stat.S_IMODE((fleet.logs / "engine-0.sock").stat().st_mode) == 0o600
 
 
+@pytest.mark.patient
 def test_a_plug_in_of_the_next_release_shares_blocks_and_one_beyond_is_declined(start):
     with start([], ["--releases-ahead=1"]) as fleet:
         for giver, taker in ("engine-0", "engine-1"), ("engine-1", "engine-0"):
@@ -106,6 +108,7 @@ def test_a_plug_in_of_the_next_release_shares_blocks_and_one_beyond_is_declined(
 
 
 @pytest.mark.long
+@pytest.mark.patient
 def test_blocks_move_between_bridges_and_stores_of_this_release_and_the_next(start):
     def replace(node, program):
         node.signal(signal.SIGTERM)
@@ -135,6 +138,7 @@ def test_blocks_move_between_bridges_and_stores_of_this_release_and_the_next(sta
 
 
 @pytest.mark.parametrize(("flag", "copied"), [("ibpb", LOADED), ("smep", LOADED), ("amx_bf16", 0)])
+@pytest.mark.patient
 def test_only_instruction_sets_keep_two_processors_blocks_apart(start, flag, copied):
     with start(["--cpu-flags=avx2"], [f"--cpu-flags=avx2 {flag}"]) as fleet:
         prompt = stored(fleet)
@@ -142,6 +146,7 @@ def test_only_instruction_sets_keep_two_processors_blocks_apart(start, flag, cop
         assert (answer.sources, answer.text) == (sources(peer=copied), right(fleet, prompt))
 
 
+@pytest.mark.patient
 def test_notice_of_a_turn_brings_it_into_an_engine(start):
     with start([]) as fleet:
         prompt = stored(fleet)
@@ -152,6 +157,7 @@ def test_notice_of_a_turn_brings_it_into_an_engine(start):
         assert ask(fleet.url, "small", prompt).sources == sources(fast=LOADED)
 
 
+@pytest.mark.patient
 def test_a_new_engine_fetches_a_busy_ones_prefix_before_it_is_asked(start):
     with start(*[["--context=32768", "--tokens=65536"]] * 2) as fleet, ThreadPoolExecutor() as pool:
         new, prefix = fleet.bridges["engine-1"], token_ids(25_600)
@@ -185,6 +191,7 @@ def test_a_new_engine_fetches_a_busy_ones_prefix_before_it_is_asked(start):
         assert first.text == ask(fleet.url, "engine-0", prompt).text != ""
 
 
+@pytest.mark.patient
 def test_several_answers_to_one_prompt_load_it_once(start):
     with start([], []) as fleet:
         prompt = stored(fleet)
@@ -206,6 +213,7 @@ def test_a_session_stays_where_it_is_although_it_could_be_copied(start):
 @pytest.mark.parametrize(
     "difference", ["weights", "index", "format", "dtype", "ranks", "version", "salt"]
 )
+@pytest.mark.patient
 def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, difference):
     weights = folder_of_weights(tmp_path / "other", "second")
     flags = {"weights": [f"--weights={weights}"], "dtype": ["--dtype=half"], "ranks": ["--ranks=2"]}
@@ -221,6 +229,7 @@ def test_blocks_serve_only_what_would_have_computed_the_same(start, tmp_path, di
         assert (answer.sources, answer.text) == (sources(), right(fleet, prompt, 1))
 
 
+@pytest.mark.patient
 def test_each_engines_score_counts_only_the_stored_blocks_of_its_kind(start):
     def expected_from_store():
         explained = request(f"{fleet.admin}/explain", question).json()
@@ -249,6 +258,7 @@ def test_a_bridge_with_another_block_secret_is_named_and_one_with_none_is_not(st
         eventually(is_the_only_one_named, "the odd bridge to be named")
 
 
+@pytest.mark.patient
 def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_path):
     folders = {it: folder_of_weights(tmp_path / it, "first") for it in ("engine-0", "engine-1")}
     with start(*([f"--adapter={it}"] for it in folders.values())) as fleet:
@@ -277,6 +287,7 @@ def test_an_adapters_blocks_are_neither_saved_nor_lent_nor_loaded(start, tmp_pat
         assert moved()[1] == LOADED
 
 
+@pytest.mark.patient
 def test_blocks_from_an_image_on_stay_in_their_engine(start):
     with start([], []) as fleet:
         prompt = stored(fleet, image=[1100, "a cat"])
@@ -348,6 +359,7 @@ def test_weights_that_are_switched_during_the_start_are_declined(
         assert ("changed since the engine started" in bridge.log.read_text()) == is_declined
 
 
+@pytest.mark.patient
 def test_a_new_engine_moves_blocks_while_its_predecessor_keeps_the_socket(start):
     with start([]) as fleet, socket.socket(socket.AF_UNIX) as orphan:
         prompt, (bridge,) = stored(fleet), fleet.bridges.values()
@@ -397,7 +409,11 @@ def test_a_request_that_no_bridge_sent_gets_no_blocks(start):
         assert ask(fleet.direct[0], "small", prompt, kv_transfer_params=params).cached == 0
 
 
-@pytest.mark.parametrize("hazard", HAZARDS)
+#: Only this one spoils nothing, and demands a hit.
+STRANGER = pytest.param("a second tenant", marks=pytest.mark.patient)
+
+
+@pytest.mark.parametrize("hazard", [STRANGER if it in STRANGER.values else it for it in HAZARDS])
 def test_no_answer_is_wrong_or_late_under(start, hazard):
     with start([], []) as fleet:
         assert Trial(fleet).run(hazard) == []

@@ -37,6 +37,7 @@ def forget(fleet, prompt):
 
 
 @pytest.mark.parametrize("beside", [True, False], ids=["beside steps", "in steps"])
+@pytest.mark.patient
 def test_six_slots_load_a_prompt_of_23_blocks(start, beside):
     with start(*2 * [[staging(12, copy_beside_steps=beside), "--ranks=2"]]) as fleet:
         prompt = stored(fleet)
@@ -58,6 +59,7 @@ def test_an_engine_that_copies_slower_than_it_computes_stops_loading(start):
         assert [it.text for it in answers] == [right(fleet, it) for it in prompts]
 
 
+@pytest.mark.patient
 def test_a_load_gives_up_its_end_to_answers_that_lack_memory(start):
     with start(["--growth=20"]) as fleet:
         forget(fleet, prompt := stored(fleet))
@@ -87,6 +89,7 @@ def test_a_purge_leaves_nothing_that_an_earlier_bridge_staged(start):
         assert request(f"{fleet.direct[0]}/staged").json() == 0
 
 
+@pytest.mark.patient
 def test_a_hybrid_model_loads_up_to_the_last_place_whose_window_was_saved(start):
     with start(["--window=2"]) as fleet:
         prompt = token_ids(TOKENS)
@@ -107,6 +110,7 @@ def test_a_hybrid_model_uses_no_blocks_of_one_with_another_window(start):
         assert (answer.sources, answer.text) == (sources(), right(fleet, prompt, 1))
 
 
+@pytest.mark.patient
 def test_every_data_parallel_rank_saves_lends_and_loads(start):
     with start(["--data-ranks=2", ROOMY], [ROOMY]) as fleet, ThreadPoolExecutor(4) as pool:
 

@@ -11,6 +11,8 @@ from fleet import credit, metric, status_of
 from tenancy import awaits, cached, forget, id_of, list_keys, purge, send
 from test_store_damage import on_disk
 
+pytestmark = pytest.mark.patient
+
 PROMPT = prompt_of(1, 1025)
 WHOLE = 1024
 

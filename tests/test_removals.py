@@ -24,6 +24,8 @@ from tenancy import (
 from test_purges import begin_stream
 from test_store_damage import on_disk
 
+pytestmark = pytest.mark.patient
+
 PROMPT, WHOLE = prompt_of(1, 1025), 1024
 BLOCKS = WHOLE // 16
 

@@ -9,6 +9,8 @@ from cluster import eventually
 from fleet import metric
 from tenancy import cached, list_keys, purge, send
 
+pytestmark = pytest.mark.patient
+
 PROMPT = prompt_of("revocation", 256)
 
 

@@ -2,9 +2,12 @@
 
 from pathlib import Path
 
+import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
 from fleet import ask, live_at
+
+pytestmark = pytest.mark.patient
 
 
 def secret_of(node):

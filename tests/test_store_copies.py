@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, credit, metric
@@ -95,6 +96,7 @@ def test_a_new_store_that_lacks_room_costs_no_copy(nodes):
     assert all(min(copies(stores, it)) >= 2 for it in prompts)
 
 
+@pytest.mark.patient
 def test_a_partial_chunk_is_read_from_a_copy_that_is_not_at_its_home(nodes):
     router, worker, _, prompts = add_a_small_store(nodes, 60)
     # It is slow, so that the stores win their race against it even on a busy machine.

@@ -51,6 +51,7 @@ def test_a_segment_that_was_deleted_does_not_keep_the_others_from_being_erased(n
     assert all(held([store], "globex", it) == TOKENS // 16 for it in prompts[1::2])
 
 
+@pytest.mark.patient
 def test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted(nodes):
     """Adding a replacement first keeps a removed store's blocks, and a tenant keeps its share."""
     nodes.list_tenants("quiet", "flood")
@@ -79,6 +80,7 @@ def test_the_blocks_of_a_replaced_store_are_not_the_first_to_be_evicted(nodes):
     promise(is_kept, f"{after} of {before} blocks are left")
 
 
+@pytest.mark.patient
 def test_damaged_records_give_no_wrong_answer_and_are_dropped_when_they_are_read(nodes):
     """A disk cannot be read whole every five seconds, so until then they are credited."""
     router, store, worker = nodes.router(), nodes.store(), nodes.worker("--speed", 100)

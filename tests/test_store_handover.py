@@ -5,11 +5,14 @@ import json
 import time
 from pathlib import Path
 
+import pytest
 from clients import KEYS, prompt_of, quillpath
 from cluster import eventually, up
 from fleet import Proxy, ask, credit, in_background, metric, promise
 from releases.record import ENGINE_PROMPT, add_engine, ask_engine
 from tenancy import forget, purge
+
+pytestmark = pytest.mark.patient
 
 TOKENS = 16 * 64 * 8
 

@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import live_at
@@ -12,6 +13,8 @@ from test_identity import empty, serves_nobody
 from test_members import write_checked
 from test_removals import PROMPT, WHOLE, remove
 from test_secrets import secrets
+
+pytestmark = pytest.mark.patient
 
 
 def start(nodes):

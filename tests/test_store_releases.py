@@ -12,6 +12,8 @@ from tenancy import purge
 from test_store_restores import back_up, restore, tree
 from test_upgrade import RELEASES, SLOW, archive, migrate, migrated, secret_of
 
+pytestmark = pytest.mark.patient
+
 
 @pytest.mark.parametrize("is_plain", [True, False], ids=["plain copy", "backup"])
 @pytest.mark.parametrize("release", RELEASES)

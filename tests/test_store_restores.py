@@ -15,6 +15,8 @@ from fleet import ask, credit, metric
 from tenancy import forget, purge
 from test_store_damage import TOKENS, held, on_disk, save
 
+pytestmark = pytest.mark.patient
+
 PROMPTS = [prompt_of(number, TOKENS) for number in range(8)]
 ACME, GLOBEX = PROMPTS[::2], PROMPTS[1::2]
 LATER = prompt_of("later", TOKENS)

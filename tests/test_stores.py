@@ -14,6 +14,8 @@ from clients import KEYS, complete, expected, prompt_of, sources, text_of
 from cluster import eventually, request, up
 from fleet import ask
 
+pytestmark = pytest.mark.patient
+
 FLAGS = ["--workers", 1, "--store-blocks", 40_000, "--profile", "light"]
 BLOCKS = 64 * 24
 

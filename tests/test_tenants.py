@@ -3,10 +3,13 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import metric
 from tenancy import cached, change, id_of, list_keys, send, takes, tenant, with_id
+
+pytestmark = pytest.mark.patient
 
 PROMPT = prompt_of(1, 1025)
 WHOLE = 1024

@@ -195,6 +195,7 @@ def test_clusters_started_at_once_share_no_port_and_use_no_ephemeral_one(tmp_pat
     assert len(set(ports)) == len(ports) and max(ports) < ephemeral
 
 
+@pytest.mark.patient
 def test_hosts_join_into_one_cluster():
     def host(address, *flags):
         return up(*SMALL, "--advertise", address, "--port-range", "12000-15999", *flags, **keys)

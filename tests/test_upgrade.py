@@ -15,6 +15,8 @@ from fleet import ask, credit, metric
 from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine
 from tenancy import cached, list_keys, send, swap
 
+pytestmark = pytest.mark.patient
+
 #: Those whose tenants had no ids, and those after them.
 EARLY, LATER = ["0.1.0", "674b11b", "4998ff3", "9bb35fe", "92908b1b"], ["41f27eb5", "c50942ea"]
 RELEASES = EARLY + LATER

@@ -77,6 +77,8 @@ pub struct Mover {
     permits: Mutex<HashMap<u64, Weak<Permit>>>,
     /// Those that are running.
     loads: AtomicUsize,
+    /// The least time that a holder gets, however fast the engine computes.
+    patience: Duration,
     peers_record: Record,
     stores_record: Record,
     savers: [flume::Sender<Save>; SAVERS],
@@ -131,11 +133,11 @@ impl Mover {
         (rank, name): (u16, &str),
         network: &Network,
         stores: watch::Receiver<Vec<Member>>,
+        patience: Duration,
         metrics: BlockMetrics,
     ) -> Arc<Self> {
-        let secret = &socket.secret;
-        let transfer =
-            Transfer::new(network, stores.clone(), secret.unmarked().unwrap_or(secret.as_saved()));
+        let secret = socket.secret.unmarked().unwrap_or(socket.secret.as_saved());
+        let transfer = Transfer::with_patience(network, stores.clone(), secret, patience);
         let mover = Arc::new_cyclic(|this| Self {
             socket: socket.clone(),
             rank,
@@ -145,6 +147,7 @@ impl Mover {
             plugin: Mutex::default(),
             permits: Mutex::default(),
             loads: AtomicUsize::default(),
+            patience,
             peers_record: Record::default(),
             stores_record: Record::default(),
             savers: std::array::from_fn(|_| export::start_saver(this.clone())),

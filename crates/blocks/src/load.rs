@@ -73,7 +73,8 @@ impl Running<'_> {
             return;
         }
         let credited = permit.plan.store_to as usize * BLOCK_TOKENS / chain.layout.block_tokens();
-        let soon = || halfway_to(self.offer_by).min(Instant::now() + LOOKUP_TIME);
+        let lookup_time = LOOKUP_TIME.max(mover.patience);
+        let soon = || halfway_to(self.offer_by).min(Instant::now() + lookup_time);
         let found = chains().filter_map(|chain| {
             let stored = end.min(start + mover.transfer.held(chain, start, credited, soon()));
             let sides = hybrid::sides(chain, reaches);
@@ -104,13 +105,14 @@ impl Running<'_> {
     ) -> usize {
         let Load { mover, plugin, block_time, .. } = self.load;
         let is_peer = matches!(holder, Holder::Peer(_));
+        let time_for = |blocks: usize| mover.patience.max(*block_time * blocks as u32);
         let (began, mut at, mut asked_to, mut sharers) =
             (Instant::now(), wanted.start, wanted.start, 1);
         while at == asked_to && at < wanted.end {
             let most = self.piece(is_peer, wanted.end - at);
             // Loads that share the links would have shared the engine too.
             sharers = mover.loads.load(Relaxed).max(sharers);
-            let computing = *block_time * (sharers * (at + most - wanted.start)) as u32;
+            let computing = time_for(sharers * (at + most - wanted.start));
             let limit = (began + computing.max(LEAST_TIME)).min(self.offer_by);
             // A peer that gives nothing must leave time for the store.
             let deadline = if is_peer && at == wanted.start { halfway_to(limit) } else { limit };
@@ -125,7 +127,7 @@ impl Running<'_> {
         }
         if let (blocks @ 1.., 0) = (at - wanted.start, group) {
             let (reading, copying) = (began.elapsed(), plugin.time_to_copy(blocks));
-            let computing = *block_time * (sharers * blocks) as u32;
+            let computing = time_for(sharers * blocks);
             tracing::debug!(blocks, is_peer, ?reading, ?copying, ?computing, "read blocks");
             let record = if is_peer { &mover.peers_record } else { &mover.stores_record };
             record.note(Instant::now(), reading.max(copying), computing);

@@ -237,7 +237,8 @@ impl Post {
             let uplink = Uplink::new(network.clone(), routers, member, role);
             let moves = self.metrics.moves.clone();
             let mover = socket.as_ref().map(|it| {
-                Mover::start(it, (rank, &args.holder.name()), network, uplink.stores(), moves)
+                let (name, patience) = (args.holder.name(), args.holder.patience());
+                Mover::start(it, (rank, &name), network, uplink.stores(), patience, moves)
             });
             if let Some(mover) = &mover {
                 uplink.declare_block_secret(mover.transfer.secret_id());

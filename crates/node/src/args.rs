@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use clap::builder::NonEmptyStringValueParser;
 use quillpath_core::model::{DEFAULT_NAME, ModelSpec};
@@ -37,6 +38,12 @@ pub struct HolderArgs {
     #[arg(value_parser = host_and_port)]
     pub routers: Vec<String>,
 
+    /// Wait at least so long for a peer or store before computing its blocks. Tests then count hits
+    /// exactly on a host that stalls. It is off because a silent holder would cost each request that
+    /// long. See journal/steady-tests.md
+    #[arg(long, hide = true, default_value_t = 0)]
+    pub patience_ms: u16,
+
     #[command(flatten)]
     pub node: NodeArgs,
 }
@@ -44,6 +51,10 @@ pub struct HolderArgs {
 impl HolderArgs {
     pub fn name(&self) -> Arc<str> {
         self.node.name.as_str().into()
+    }
+
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(self.patience_ms.into())
     }
 
     pub fn uplink(&self, network: &Network, role: Role) -> Uplink {

@@ -34,6 +34,7 @@ pub use kernel::{After, DIGEST_BYTES, Kernel, StandIn};
 pub use outbox::{Caller, Counts, Output, Ticket};
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use self::cache::Cache;
 use self::decode::Decoder;
@@ -159,6 +160,11 @@ impl<K: Kernel> Worker<K> {
         let gone = self.placement.without(&stores);
         gone.stores().iter().for_each(|store| self.store_lost(store));
         self.placement = Placement::new(stores);
+    }
+
+    /// Peers and stores get at least so long to answer.
+    pub fn set_patience(&mut self, least: Duration) {
+        (self.delays.peer.floor, self.delays.store.floor) = (least, least);
     }
 
     pub fn set_speed(&mut self, speed: f32) {

@@ -71,7 +71,8 @@ pub async fn run(args: Args) -> Result<()> {
     let uplink = args.holder.uplink(&network, Role::Worker(model.clone()));
     let secret_id = kernel.secret_id();
     uplink.declare_block_secret(secret_id);
-    let worker = Worker::new(kernel, config);
+    let mut worker = Worker::new(kernel, config);
+    worker.set_patience(args.holder.patience());
 
     let reporter = uplink.clone();
     let host = Host::start(worker, &network, move |news| match news {

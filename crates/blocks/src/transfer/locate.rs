@@ -7,7 +7,7 @@ use quillpath_core::chain::Chain;
 use quillpath_core::placement::Placement;
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkRead, Label, Member, ToBulk};
 
-use super::{SILENCE, Transfer, in_parallel};
+use super::{Transfer, in_parallel};
 
 /// The stores that are asked at once for chunks that are not at home.
 const SEARCH_WIDTH: usize = 32;
@@ -115,10 +115,11 @@ impl Transfer {
             return Vec::new();
         }
         let request = self.question(chain, chunks, purpose);
-        let counts = self.links.with_lively_link(&store.address, (deadline, SILENCE), |link| {
-            link.send(&request)?;
-            link.receive::<Vec<u8>>()
-        });
+        let counts =
+            self.links.with_lively_link(&store.address, (deadline, self.silence), |link| {
+                link.send(&request)?;
+                link.receive::<Vec<u8>>()
+            });
         let mut silent = self.silent.lock();
         silent.retain(|other, at| other != store && at.elapsed() < DOUBT);
         silent.extend(counts.is_err().then(|| (store.clone(), Instant::now())));

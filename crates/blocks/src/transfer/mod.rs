@@ -88,6 +88,8 @@ pub struct Transfer {
     speeds: [Speed; 3],
     pacer: Pacer,
     reads: AtomicUsize,
+    /// How long a holder may be silent.
+    silence: Duration,
 }
 
 impl Transfer {
@@ -96,6 +98,16 @@ impl Transfer {
         network: &Network,
         stores: watch::Receiver<Vec<Member>>,
         block_secret: &[u8],
+    ) -> Arc<Self> {
+        Self::with_patience(network, stores, block_secret, Duration::ZERO)
+    }
+
+    /// A holder may be silent for at least `patience`.
+    pub fn with_patience(
+        network: &Network,
+        stores: watch::Receiver<Vec<Member>>,
+        block_secret: &[u8],
+        patience: Duration,
     ) -> Arc<Self> {
         let (links, sealer) = (BulkPool::new(network), Sealer::new(block_secret));
         let (silent, speeds, pacer, reads) = Default::default();
@@ -108,6 +120,7 @@ impl Transfer {
             speeds,
             pacer,
             reads,
+            silence: SILENCE.max(patience),
         })
     }
 
@@ -301,7 +314,7 @@ impl Transfer {
         let direction =
             if let Holder::Stores = holder { Direction::FromStore } else { Direction::FromPeer };
         let (mut verified, mut ending) = (0, Ending::LinkFailed);
-        _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
+        _ = self.links.with_lively_link(&node.address, (deadline, self.silence), |link| {
             link.send(&request)?;
             for (at, block) in &mut slots {
                 let mut follows = [0];
@@ -329,7 +342,7 @@ impl Transfer {
         let Some(&(failed, _)) = slots.get(verified) else { return Ending::Sound };
         end.fetch_min(failed, Relaxed);
         if let (Ending::Damaged, Holder::Stores) = (ending, holder) {
-            _ = self.links.with_lively_link(&node.address, (deadline, SILENCE), |link| {
+            _ = self.links.with_lively_link(&node.address, (deadline, self.silence), |link| {
                 link.send(&ToBulk::Damaged(name(failed)))?;
                 // Once the block has gone, the next write replaces it.
                 link.flush()

@@ -26,7 +26,8 @@ const FIRST_CHECK: Duration = Duration::from_millis(850);
 /// Once a relay has been silent for so long, the links of the routers behind it are timed again.
 const RELAY_SILENCE: Duration = Duration::from_secs(2);
 /// A link is dead after so long a silence, if new connections pass. Until then TCP's back-off may
-/// still end, and after it a stream has just the time to go on over another link.
+/// still end, and after it a stream has just the time to go on over another link. This goes by the
+/// clock, as the stream's deadline does.
 const DEAD_AFTER: Duration = Duration::from_millis(7500);
 /// Otherwise it is given up after so long, which costs a stand-in its jobs. Its router may only be
 /// paused, so the connection is kept if that host answers.
@@ -65,18 +66,21 @@ impl Dialler {
                         receiver.stop_asking();
                         new_path.set(Fuse::terminated());
                     }
+                    next_check = next_check.max(clock::now());
                     continue;
                 }
                 () = alarm.at(next_check), if is_watched => {
-                    next_check = clock::now() + CHECK_INTERVAL;
+                    let lateness = clock::now() - next_check;
+                    next_check = next_check + lateness + CHECK_INTERVAL;
                     let has_jobs = self.shared.ties.has_jobs(incarnation);
                     if is_hushed && !has_jobs && receipt.is_terminated() {
                         (silence, doubt) = (Duration::ZERO, Duration::ZERO);
                         continue;
                     }
                     if doubt.is_zero() {
-                        (silence, doubt) = (CHECK_INTERVAL, CHECK_INTERVAL);
+                        (silence, doubt) = (CHECK_INTERVAL, FIRST_CHECK);
                     }
+                    doubt += lateness;
                     if is_hushed {
                         silence = Duration::ZERO;
                     }
@@ -92,12 +96,12 @@ impl Dialler {
                     if has_jobs && is_in_doubt && receipt.is_terminated() {
                         receipt.set(jobs.delivered().fuse());
                     }
-                    let grace = resending_time() + WAKING;
-                    let may_be_dead = doubt + grace >= DEAD_AFTER && (has_jobs || !is_only_slow);
-                    if may_be_dead && new_path.is_terminated() {
-                        // Those jobs lose nothing by a new link, and have little time left.
-                        let grace = if has_jobs { WAKING } else { grace };
-                        new_path.set(self.await_new_path(dialled, incarnation, grace).fuse());
+                    let left = DEAD_AFTER.saturating_sub(doubt);
+                    let may_be_dead = has_jobs || silence >= DOUBT_AFTER && !is_only_slow;
+                    if may_be_dead && left <= resending_time() + WAKING && new_path.is_terminated() {
+                        // A bridge's jobs lose nothing by a new link.
+                        let least = if has_jobs { Duration::ZERO } else { left };
+                        new_path.set(self.await_new_path(dialled, incarnation, least).fuse());
                     }
                     (silence, doubt) = (silence + CHECK_INTERVAL, doubt + CHECK_INTERVAL);
                     continue;
@@ -160,9 +164,10 @@ impl Dialler {
         }
     }
 
-    /// Ends once `router` has welcomed a new connection, and its old link has had the `grace` to
-    /// speak too. A balancer may lead to another router, whose welcome proves nothing.
-    async fn await_new_path(&self, dialled: &str, router: Incarnation, grace: Duration) {
+    /// Ends once `router` has welcomed a new connection, its old link has had time to speak too,
+    /// and the `least` has passed. A balancer may lead to another router, whose welcome proves nothing.
+    async fn await_new_path(&self, dialled: &str, router: Incarnation, least: Duration) {
+        let earliest = clock::now() + least;
         let welcome = || async {
             let dialling =
                 self.shared.network.dial_with::<ToRouter, FromRouter>(dialled, Urgency::Patient);
@@ -173,6 +178,6 @@ impl Dialler {
         {
             sleep(SHORTEST_REDIAL).await;
         }
-        sleep(grace).await;
+        sleep(WAKING.max(earliest - clock::now())).await;
     }
 }

@@ -24,12 +24,14 @@ const GAIN: f32 = 0.125;
 pub struct Delay {
     seconds: f32,
     at: Time,
+    /// The least patience, whatever the network.
+    pub floor: Duration,
 }
 
 impl Delay {
     pub fn sample(&mut self, now: Time, delay: Duration) {
         let old = self.get(now).as_secs_f32();
-        *self = Self { seconds: old + GAIN * (delay.as_secs_f32() - old), at: now };
+        *self = Self { seconds: old + GAIN * (delay.as_secs_f32() - old), at: now, ..*self };
     }
 
     pub fn get(&self, now: Time) -> Duration {
@@ -38,7 +40,7 @@ impl Delay {
 
     /// How long to wait for a reply, where `least` would do on a sound network.
     pub fn patience(&self, now: Time, least: Duration) -> Duration {
-        (self.get(now) * PATIENCE).min(MOST_PATIENCE).max(least)
+        (self.get(now) * PATIENCE).min(MOST_PATIENCE).max(least).max(self.floor)
     }
 
     /// The share of its pace that a fetch achieves.

@@ -444,7 +444,7 @@ impl StoreFetch {
         let since = if has_tokens { oldest } else { self.heard.max(oldest) };
         // A store that is known to be slow is worth more patience only for blocks that it is known to have.
         let until = match self.credited {
-            0 => since + self.head_start,
+            0 => since + self.head_start.max(delays.store.floor),
             _ => since + delays.store.patience(since, self.head_start),
         };
         if until <= now {

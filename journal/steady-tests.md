@@ -1,0 +1,43 @@
+# Tests that pass on a host that stalls
+
+**The problem.** CI refused c23b8d98 for six of 2,300 tests, which had all passed on the same code elsewhere. It runs on a virtual machine whose host may hold up one core or all of them.
+
+**The tool.** `scripts/stalled` runs a command, and every few seconds stops all of its processes or a quarter of them. The figures below are from four cores of a busy machine.
+
+| Test, 24 at once, with a stall of 0.4 to 2 s every 2 s | Before | After |
+|---|--:|--:|
+| A stream outlasts a cut after which only new connections pass | 2 of 20 | 0 of 40 |
+| Workers find their stored blocks after each change of the block secret | 3 of 20 | 0 of 40 |
+| An engine's stored blocks serve their tenant | 1 of 20 | 1 of 40 with the first fix |
+
+Those runs gave CI's very figures, 8,200 tokens computed and 1,408 loaded. With stalls of up to 0.8 s, none of 12 runs of each failed.
+
+## A dead link was timed by one clock, and its streams by another
+
+A node counted a router's silence in checks that really ran, so that it blames nobody after a pause of its own. But a stream's 9.3 s go by the clock. The link was given up after 8.1 s, where the manual said 7.5, and every stall before then was added to that. So 1.2 s of stalls, anywhere in the cut, ended the stream. A trial that was lost just before the network came back cost another second.
+
+Counting checks was never needed for this decision, since it has its own proof: the router has welcomed a new connection, and has still said nothing on the old one. So the 7.5 s now go by the clock. Once they have passed, the old link has only 0.25 s more after a welcome, and not 1.25 s. The 12 s after which a link ends without such proof are still counted in checks.
+
+**Cost.** After a cut of 7.5 to 12 s, some nodes link again where TCP would have resent within a second. That needs no snapshot, but a stand-in's jobs begin again.
+
+**A wrong guess.** We first suspected [the rule](fleet-joining.md#slowness-closes-no-connection) that spares a router trials while its host answers. It does not apply behind a proxy, and the timers were the same before it.
+
+## Tests counted hits that nothing promises
+
+A worker gives a store a head start of 25 to 400 ms, and then computes the blocks itself. A bridge gives it 0.5 s or more. That is right, as a silent store must cost little. But dozens of tests use an exact count of hits to learn what a store holds.
+
+| Option | Verdict |
+|---|---|
+| A slow worker, as five tests had | It buys 400 ms at most, and does nothing for bridges |
+| Ask again until the count is right | The first miss writes the blocks again, so a real loss would pass |
+| Stop a node's deadlines while it stands still | It does not help when only the store does |
+| Let all tests' nodes wait longer | Fault tests would no longer test the product's own timing |
+| **A hidden flag, `--patience-ms`, for tests that are marked `patient`** | Chosen. Their counts stay exact, and no limit or workload changes |
+
+The first form left out a bridge's 1.25 s of silence on one link, and a stall of 1.7 s found that.
+
+An older failure, of the hazard "a second tenant", did not repeat in 80 runs. By reading, it has this cause too: three slow loads in a row stop a bridge's loads for 10 s. It is now `patient`.
+
+## What a failure now says
+
+CI's output did not tell a stall from a bug. A failed test now lists the times at which its own process stood still. It is not run again, and still fails.
