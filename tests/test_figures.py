@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, metric, promise_soon, repeating, status_of
+from world import sees
 
 
 def health(router):
@@ -47,8 +48,9 @@ def test_a_cluster_whose_only_router_drains_is_not_healthy(nodes, pool):
 def test_a_cell_that_only_forwards_has_no_outage(world):
     world.start("ab", worker=None)
     world.cells["b"].worker()
-    world["a"].answers("/live")
-    eventually(lambda: ask(world["a"], [1], "acme").status == 200, "an answer")
+    # Requests that came sooner would be refused, and that is an outage.
+    sees(world["a"].answers("/ready"), b="live")
+    assert ask(world["a"], [1], "acme").status == 200
     promise_soon(lambda: health(world["a"]) != "outage", "the answers to count")
 
 

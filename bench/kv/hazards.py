@@ -51,9 +51,17 @@ class Trial:
         document = token_ids(DOCUMENT_TOKENS - 128) + 16 * refrain
         prompts = [document + refrain[: 1 + n] for n in range(QUESTIONS)]
         questions = [Question(it, reference(self.fleet, 1, it)) for it in prompts]
-        if (ending := ask(self.fleet.url, self.fleet.model, prompts[0], tenant).ending) != "whole":
-            raise RuntimeError(f"a new document's answer ended as {ending}")
-        await_saves(self.fleet, questions[0].prompt, tenant)
+        before = self.contents()
+
+        def is_stored() -> bool:
+            """A busy bridge may give a save up, and credit shows only the first chunk of it."""
+            ending = ask(self.fleet.url, self.fleet.model, prompts[0], tenant).ending
+            if ending != "whole":
+                raise RuntimeError(f"a new document's answer ended as {ending}")
+            await_saves(self.fleet, prompts[0], tenant)
+            return len(self.contents() - before) >= DOCUMENT_TOKENS // 128
+
+        eventually(is_stored, "all of a document's blocks to be stored")
         return questions
 
     def drift_if_misled(self, question: Question) -> float:
