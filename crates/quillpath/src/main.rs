@@ -12,6 +12,7 @@ mod names;
 mod node;
 mod output;
 mod process;
+mod request;
 mod retire;
 mod share;
 mod status;

@@ -1,10 +1,11 @@
-//! Exports a request's OpenTelemetry spans, as the standard `OTEL_*` variables ask.
+//! Times a request's stages, and exports them as OpenTelemetry spans if the `OTEL_*` variables ask.
 //!
 //! Spans go into a bounded queue that a thread of its own sends. A full queue drops them, so a
 //! receiver that is down or slow holds no request up.
 
 mod quiet;
 mod request;
+mod story;
 mod transport;
 
 use std::collections::HashMap;
@@ -23,7 +24,8 @@ use opentelemetry_sdk::resource::EnvResourceDetector;
 use opentelemetry_sdk::trace::{SdkTracer, SdkTracerProvider};
 
 use self::quiet::Quiet;
-pub use self::request::{Choice, Ending, Trace};
+pub use self::request::{Ending, Trace};
+pub use self::story::{Choice, Reason, Stages, Story};
 
 pub struct Exporter {
     provider: SdkTracerProvider,

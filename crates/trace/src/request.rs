@@ -1,8 +1,8 @@
-//! One request's span, and those of its stages.
+//! Times one request's stages, for its line in the log and for its spans.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use opentelemetry::propagation::TextMapPropagator;
 use opentelemetry::trace::{Span, SpanKind, Status, TraceContextExt, Tracer};
@@ -11,24 +11,28 @@ use opentelemetry_sdk::propagation::TraceContextPropagator;
 use opentelemetry_sdk::trace::SdkTracer;
 use parking_lot::Mutex;
 
-/// A request is always in one stage, and each stage is a span.
+use crate::story::{Choice, Stage, Story};
+
+/// A request is always in one stage. With an exporter, each stage is a span.
 #[derive(Clone)]
 pub struct Trace(Arc<Shared>);
 
 struct Shared {
-    tracer: SdkTracer,
-    request: Context,
-    /// Its name and start. `None` once the request has ended.
-    stage: Mutex<Option<(&'static str, SystemTime)>>,
+    spans: Option<Spans>,
+    progress: Mutex<Progress>,
 }
 
-/// A worker that the request is sent to.
-pub struct Choice<'a> {
-    pub took: Duration,
-    pub worker: &'a str,
-    /// The prompt's tokens that were thought to be cached.
-    pub at_worker: u32,
-    pub anywhere: u32,
+struct Spans {
+    tracer: SdkTracer,
+    request: Context,
+    /// The request's start on both clocks.
+    began: (Instant, SystemTime),
+}
+
+struct Progress {
+    /// With its start. `None` once the request has ended.
+    stage: Option<(Stage, Instant)>,
+    story: Story,
 }
 
 pub struct Ending<'a> {
@@ -47,61 +51,80 @@ fn count(name: &'static str, tokens: u32) -> KeyValue {
 }
 
 impl Trace {
+    pub fn without_spans() -> Self {
+        Self::new(Instant::now(), None)
+    }
+
     pub(crate) fn begin(tracer: SdkTracer, caller: &Context, path: &str) -> Self {
-        let now = SystemTime::now();
+        let began = (Instant::now(), SystemTime::now());
         let span = (tracer.span_builder(format!("POST {path}")))
             .with_kind(SpanKind::Server)
-            .with_start_time(now)
+            .with_start_time(began.1)
             .with_attributes([
                 KeyValue::new("http.request.method", "POST"),
                 KeyValue::new("http.route", path.to_owned()),
             ])
             .start_with_context(&tracer, caller);
-        let stage = Mutex::new(Some(("prepare", now)));
-        Self(Arc::new(Shared { tracer, request: caller.with_span(span), stage }))
+        Self::new(began.0, Some(Spans { tracer, request: caller.with_span(span), began }))
     }
 
-    pub fn id(&self) -> String {
-        self.0.request.span().span_context().trace_id().to_string()
+    fn new(now: Instant, spans: Option<Spans>) -> Self {
+        let progress = Progress { stage: Some((Stage::Prepare, now)), story: Story::default() };
+        Self(Arc::new(Shared { spans, progress: progress.into() }))
+    }
+
+    pub fn id(&self) -> Option<String> {
+        Some(self.0.spans.as_ref()?.request.span().span_context().trace_id().to_string())
     }
 
     /// Makes an engine's own spans children of the request's.
     pub fn pass_on(&self, headers: &mut Vec<(String, String)>) {
+        let Some(spans) = &self.0.spans else { return };
         let mut own = HashMap::new();
-        TraceContextPropagator::new().inject_context(&self.0.request, &mut own);
+        TraceContextPropagator::new().inject_context(&spans.request, &mut own);
         headers.retain(|(name, _)| !own.contains_key(name));
         headers.extend(own.into_iter().filter(|(_, value)| !value.is_empty()));
     }
 
     /// It has been read and tokenised.
     pub fn prepared(&self) {
-        self.enter(Some("wait"), Duration::ZERO, Vec::new());
+        self.enter(Some(Stage::Wait), Duration::ZERO, None);
     }
 
-    pub fn chose(&self, Choice { took, worker, at_worker, anywhere }: Choice<'_>) {
-        self.enter(Some("choose"), took, Vec::new());
-        let attributes = vec![
-            KeyValue::new("quillpath.worker", worker.to_owned()),
-            count("quillpath.tokens_at_worker", at_worker),
-            count("quillpath.tokens_anywhere", anywhere),
-        ];
-        self.enter(Some("first_token"), Duration::ZERO, attributes);
+    /// Choosing `took` so long.
+    pub fn chose(&self, took: Duration, choice: Choice) {
+        self.enter(Some(Stage::Choose), took, None);
+        self.enter(Some(Stage::FirstToken), Duration::ZERO, Some(&choice));
+        self.0.progress.lock().story.chose(choice);
+    }
+
+    /// It looks beyond a worker.
+    pub fn set_back(&self, cause: &'static str) {
+        self.0.progress.lock().story.set_back(cause);
     }
 
     /// Its worker got the last block from a peer or the store so long `ago`. This overlaps the stage.
     pub fn fetched(&self, ago: Duration) {
-        if let Some((_, since)) = *self.0.stage.lock() {
-            self.record("fetch", since, ago, Vec::new());
+        let Progress { stage, story } = &mut *self.0.progress.lock();
+        if let Some((_, since)) = *stage {
+            self.record(story, (Stage::Fetch, since), ago, None);
         }
     }
 
     pub fn began(&self) {
-        self.enter(Some("answer"), Duration::ZERO, Vec::new());
+        self.enter(Some(Stage::Answer), Duration::ZERO, None);
     }
 
+    /// Ends its last stage.
+    pub fn stop(&self) -> Story {
+        self.enter(None, Duration::ZERO, None);
+        std::mem::take(&mut self.0.progress.lock().story)
+    }
+
+    /// Ends its span, once it has stopped and its counts are known.
     pub fn end(&self, ending: Ending<'_>) {
-        self.enter(None, Duration::ZERO, Vec::new());
-        let span = self.0.request.span();
+        let Some(spans) = &self.0.spans else { return };
+        let span = spans.request.span();
         let input_tokens = ending.cached_tokens.saturating_add(ending.computed_tokens);
         span.set_attributes([
             KeyValue::new("quillpath.tenant", ending.tenant.to_owned()),
@@ -116,29 +139,45 @@ impl Trace {
             span.set_attribute(KeyValue::new("error.type", cause));
             span.set_status(Status::error(cause));
         }
-        span.end();
+        span.end_with_timestamp(spans.date(Instant::now()));
     }
 
-    /// The stage ended so long `ago`, and its span gets the `attributes`.
-    fn enter(&self, next: Option<&'static str>, ago: Duration, attributes: Vec<KeyValue>) {
-        let mut stage = self.0.stage.lock();
-        let Some((name, since)) = *stage else { return };
-        let end = self.record(name, since, ago, attributes);
-        *stage = next.map(|name| (name, end));
+    /// The stage ended so long `ago`, perhaps with a `choice`.
+    fn enter(&self, next: Option<Stage>, ago: Duration, choice: Option<&Choice>) {
+        let Progress { stage, story } = &mut *self.0.progress.lock();
+        let Some(last) = *stage else { return };
+        let end = self.record(story, last, ago, choice);
+        *stage = next.map(|next| (next, end));
     }
 
-    /// Gives the span's end.
+    /// Gives the stage's end.
     fn record(
         &self,
-        name: &'static str,
-        start: SystemTime,
+        story: &mut Story,
+        (stage, start): (Stage, Instant),
         ago: Duration,
-        attributes: Vec<KeyValue>,
-    ) -> SystemTime {
-        let Shared { tracer, request, .. } = &*self.0;
-        let end = start + start.elapsed().unwrap_or_default().saturating_sub(ago);
-        let span = tracer.span_builder(name).with_start_time(start).with_attributes(attributes);
-        span.start_with_context(tracer, request).end_with_timestamp(end);
+        choice: Option<&Choice>,
+    ) -> Instant {
+        let end = start + start.elapsed().saturating_sub(ago);
+        story.spent(stage, end - start);
+        if let Some(spans @ Spans { tracer, request, .. }) = &self.0.spans {
+            let attributes = choice.into_iter().flat_map(|it| {
+                [
+                    KeyValue::new("quillpath.worker", it.worker.to_string()),
+                    count("quillpath.tokens_at_worker", it.tokens_at_worker),
+                    count("quillpath.tokens_anywhere", it.tokens_anywhere),
+                ]
+            });
+            let span = tracer.span_builder(stage.name()).with_start_time(spans.date(start));
+            let mut span = span.with_attributes(attributes).start_with_context(tracer, request);
+            span.end_with_timestamp(spans.date(end));
+        }
         end
+    }
+}
+
+impl Spans {
+    fn date(&self, time: Instant) -> SystemTime {
+        self.began.1 + (time - self.began.0)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quillpath_core::Tenant;
 use quillpath_core::wire::{Itinerary, TokenSources};
-use quillpath_trace::{Ending, Trace};
+use quillpath_trace::{Ending, Story, Trace};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -43,6 +43,8 @@ pub(super) struct Entry {
     pub router_ms: Option<f64>,
     pub first_token_ms: Option<f64>,
     pub total_ms: f64,
+    #[serde(flatten)]
+    pub story: Option<Story>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cell_try: Option<CellTry>,
     #[serde(skip)]
@@ -82,14 +84,15 @@ impl Metering {
         let grant = head.grant.as_ref().ok().filter(|_| is_wanted)?;
         let endpoint = path.concat();
         let trace = self.exporter.as_ref().map(|it| it.begin(&endpoint, head.engine_headers()));
+        let trace = trace.unwrap_or_else(Trace::without_spans);
         Some(Entry {
             id: head.request_id().to_owned(),
-            trace_id: trace.as_ref().map(Trace::id).or_else(|| head.trace_id().map(String::from)),
+            trace_id: trace.id().or_else(|| head.trace_id().map(String::from)),
             tenant: grant.tenant.to_string(),
             key: grant.key_name.clone(),
             endpoint,
             session_name: head.session.clone(),
-            trace,
+            trace: Some(trace),
             cell_try: head.visit.as_ref().map(|visit| CellTry::of(head, &visit.past)),
             ..Entry::default()
         })

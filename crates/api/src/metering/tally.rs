@@ -377,6 +377,7 @@ impl Tally {
         entry.time = time_now();
         (entry.outcome, entry.output_tokens) = (self.outcome, self.output_tokens);
         entry.total_ms = millis_since(self.arrived);
+        entry.story = entry.trace.as_ref().map(Trace::stop);
         entry.version = self.job.as_ref().and_then(|job| job.version.as_deref().map(String::from));
         Some(entry)
     }

@@ -19,7 +19,8 @@ pub use self::store::Store;
 pub use self::variables::absolute;
 use crate::logs::LogArgs;
 use crate::{
-    cell, demo, drain, init, migrate, names, node, process, share, status, tenant, up, usage,
+    cell, demo, drain, init, migrate, names, node, process, request, share, status, tenant, up,
+    usage,
 };
 
 /// A prefix-aware request router and tiered cache for model fleets
@@ -80,6 +81,9 @@ Example:
     /// Sum request logs by tenant, key, model and day
     #[command(after_help = usage::EXAMPLES)]
     Usage(usage::Args),
+    /// Find a request in the logs, and say where its time went and why it had its worker
+    #[command(after_help = request::EXAMPLES)]
+    Request(request::Args),
     /// Give a worker or an engine no new work, and wait until it has none
     #[command(after_help = drain::EXAMPLES)]
     Drain(drain::Args),
@@ -156,6 +160,7 @@ impl Command {
             Self::Status(args) => process::on_one_thread(status::run(args)),
             Self::Tenant(command) => process::on_one_thread(tenant::run(command)),
             Self::Usage(args) => usage::run(&args),
+            Self::Request(args) => request::run(args),
             Self::Drain(args) => process::on_one_thread(drain::run(args)),
             Self::Cell(command) => process::on_one_thread(cell::run(command)),
             Self::Node(command) => process::on_one_thread(node::run(command)),

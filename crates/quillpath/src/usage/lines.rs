@@ -91,7 +91,7 @@ pub struct Damage {
     pub first: Option<u64>,
 }
 
-fn open(path: &Path) -> Result<impl BufRead> {
+pub fn open(path: &Path) -> Result<impl BufRead> {
     let buffered = |reader: Box<dyn Read>| BufReader::with_capacity(BUFFER_BYTES, reader);
     let mut file = buffered(Box::new(File::open(path)?));
     let mut text = match file.fill_buf()? {

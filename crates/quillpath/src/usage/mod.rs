@@ -1,6 +1,6 @@
 //! `quillpath usage`: sums request logs.
 
-mod lines;
+pub mod lines;
 mod tries;
 
 use std::collections::{HashMap, HashSet};

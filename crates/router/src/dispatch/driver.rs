@@ -27,8 +27,8 @@ use super::Shared;
 use super::alarm::Alarm;
 use super::inbox::{News, Tapping};
 use super::models::{InUse, Model};
-use super::newcomers;
 use super::workers::{OpenJob, Worker};
+use super::{newcomers, reasons};
 use quillpath_api::{
     Answer, Credit, Exchange, Piece, Refusal, RefusalKind, Relayed, Request, Shelved, Tap, Wording,
 };
@@ -377,10 +377,16 @@ impl Driver {
                 {
                     visit.announce_engine(bridge.incarnation, self.state.fault_count() as u8).await;
                 }
+                let (reason, work_ms) = (reasons::of(&route), (route.service_s * 1000.0) as u32);
                 let job = context.begin(route, &self.state).await.ok_or(id)?;
                 if let Some(trace) = context.request.trace() {
                     let took = looked_at.map_or(Duration::ZERO, |it| clock::now() - it);
-                    trace.chose(Choice { took, worker: &job.worker.name, at_worker, anywhere });
+                    let (worker, tokens_at_worker, tokens_anywhere) =
+                        (job.worker.name.clone(), at_worker, anywhere);
+                    trace.chose(
+                        took,
+                        Choice { worker, reason, tokens_at_worker, tokens_anywhere, work_ms },
+                    );
                 }
                 context.jobs.push((id, job));
             }
@@ -424,6 +430,7 @@ impl Driver {
                 {
                     context.doubt_last_report();
                 }
+                context.request.trace().inspect(|it| it.set_back(error.name()));
                 context.shared.count(error);
             }
         }

@@ -6,6 +6,7 @@ mod inbox;
 mod models;
 mod naming;
 mod newcomers;
+mod reasons;
 mod relinking;
 mod survey;
 mod workers;
