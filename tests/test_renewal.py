@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from cluster import eventually
-from fleet import ask
+from fleet import ask, metric
 
 AUTHORITY = """[ca]
 default_ca=own
@@ -57,6 +57,22 @@ def test_a_worker_with_renewed_files_joins_a_router_that_started_before(nodes):
     issue(nodes.folder)
     nodes.worker(*flags)
     eventually(lambda: ask(router, [1], max_tokens=1).status == 200, "an answer")
+
+
+def test_metrics_give_the_dates_of_the_certificate_in_use(nodes):
+    def days_until(node, end):
+        return round((metric(node, f"certificate_{end}_timestamp") - time.time()) / 86400)
+
+    issue(nodes.folder, days=2)
+    (secret := nodes.folder / "links.secret").write_text("the secret of this one cluster")
+    links = [f"--cluster-tls-{it}={nodes.folder / it}" for it in ("cert", "key", "ca")]
+    router = nodes.router(*(f"--tls-{it}={nodes.folder / it}" for it in ("cert", "key")))
+    for node in (router, nodes.worker(*links, "--cluster-secret-file", secret)):
+        node.answers("/live")
+        eventually(lambda it=node: days_until(it, "expiry") == 2, "the expiry")
+        assert days_until(node, "start") == -99
+    issue(nodes.folder, days=90)
+    eventually(lambda: {days_until(it, "expiry") for it in nodes.nodes} == {90}, "the renewal")
 
 
 def test_clients_get_the_last_sound_certificate_and_an_expired_one_is_reported(nodes):

@@ -1,5 +1,7 @@
 //! Follows the files of a certificate, which may be renewed while a node runs.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +17,23 @@ use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{Error, RootCertStore};
 use tracing::{error, info, warn};
 
+use crate::admin::Scrape;
+
 const INTERVAL: Duration = Duration::from_secs(1);
+
+/// The first and last second of each certificate that this process presents, by its file.
+static TERMS: Mutex<BTreeMap<String, [Option<u64>; 2]>> = Mutex::new(BTreeMap::new());
+
+pub(crate) fn export(scrape: &mut Scrape) -> fmt::Result {
+    let terms = TERMS.lock().clone();
+    let dates = |end: usize| {
+        let known = terms.iter().filter_map(move |(file, term)| Some((file, term[end]?)));
+        known.map(|(file, date)| ([("file", file.replace(['"', '\\', '\n'], "_"))], date as f64))
+    };
+    let help = "When the certificate in use from this file became valid";
+    scrape.gauges("certificate_start_timestamp_seconds", help, dates(0))?;
+    scrape.gauges("certificate_expiry_timestamp_seconds", "When it expires", dates(1))
+}
 
 /// Settings for TLS, and the certificate that they present.
 pub(crate) type Loaded<T> = (T, CertificateDer<'static>);
@@ -61,6 +79,7 @@ impl<T: Clone + Send + 'static> Renewed<T> {
                     }
                     _ => {}
                 }
+                TERMS.lock().insert(name.clone(), term(&renewed.certificate()));
                 let has_expired = renewed.has_expired();
                 if has_expired && !had_expired {
                     error!("the certificate {name} has expired, so nobody can connect with it");
@@ -77,7 +96,10 @@ impl<T: Clone + Send + 'static> Renewed<T> {
     }
 
     pub fn has_expired(&self) -> bool {
-        matches!(first_fault(&self.certificate()), Some(Expired | ExpiredContext { .. }))
+        matches!(
+            first_fault(&self.certificate(), UnixTime::now()),
+            Some(Expired | ExpiredContext { .. })
+        )
     }
 
     fn certificate(&self) -> CertificateDer<'static> {
@@ -95,16 +117,26 @@ impl<T: Clone + Send + 'static> Renewed<T> {
 
 fn is_in_date(certificate: &CertificateDer) -> bool {
     !matches!(
-        first_fault(certificate),
+        first_fault(certificate, UnixTime::now()),
         Some(Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
     )
 }
 
+/// The verifier tells a certificate's dates only when it is asked about a time outside them.
+fn term(certificate: &CertificateDer) -> [Option<u64>; 2] {
+    [Duration::ZERO, Duration::MAX].map(|time| {
+        match first_fault(certificate, UnixTime::since_unix_epoch(time))? {
+            NotValidYetContext { not_before: date, .. }
+            | ExpiredContext { not_after: date, .. } => Some(date.as_secs()),
+            _ => None,
+        }
+    })
+}
+
 /// Its dates are checked before its issuer is looked for.
-fn first_fault(certificate: &CertificateDer) -> Option<CertificateError> {
+fn first_fault(certificate: &CertificateDer, time: UnixTime) -> Option<CertificateError> {
     let nobody = RootCertStore::empty();
-    let verdict = ParsedCertificate::try_from(certificate).and_then(|it| {
-        verify_server_cert_signed_by_trust_anchor(&it, &nobody, &[], UnixTime::now(), &[])
-    });
+    let verdict = ParsedCertificate::try_from(certificate)
+        .and_then(|it| verify_server_cert_signed_by_trust_anchor(&it, &nobody, &[], time, &[]));
     if let Err(Error::InvalidCertificate(fault)) = verdict { Some(fault) } else { None }
 }

@@ -141,6 +141,7 @@ pub fn registry() -> Registry {
         "Always 1; the label gives the running version",
         ConstGauge::new(1_i64),
     );
+    on_scrape(&mut registry, crate::renewal::export);
     registry
 }
 
