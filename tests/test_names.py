@@ -118,7 +118,7 @@ def test_an_odd_worker_never_defines_a_model_and_is_named(tmp_path):
         router.call("/node/forget", {"node": router.name})
 
         changed = quillpath("redefine", "--like", odd.name, "--dir", cluster.folder)
-        assert changed.returncode == 0 and "--profile full" in changed.stdout, changed
+        assert changed.returncode == 0 and "--profile full" in changed.stdout, changed.stderr
         eventually(lambda: list(misconfigured(router)) == [right.name], "the other to be odd")
         healthy(router)
         assert complete(router, [1]).headers["x-quillpath-worker"] == odd.name

@@ -9,7 +9,7 @@ use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, TokenizerId, Verdict};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::wire::{Confirmations, FromRouter};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
 use super::joining::RETRY_INTERVAL;
@@ -96,16 +96,7 @@ impl Directory {
             self.spread(members, now);
             members.ask_for_notes(now)
         };
-        let confirmed = async {
-            while !self.members.lock().confirmations(edition).pending.is_empty() {
-                sleep(CHORE_INTERVAL).await;
-            }
-        };
-        let (_, saved) = tokio::join!(
-            timeout(CONFIRMATION_TIME, confirmed),
-            timeout(CONFIRMATION_TIME, self.ledger.saved())
-        );
-        Confirmations { is_saved: saved == Ok(true), ..self.members.lock().confirmations(edition) }
+        settle(self.ledger.saved(), || self.members.lock().confirmations(edition)).await
     }
 
     /// A change after a quiet spell does not wait for the next chores.
@@ -146,5 +137,55 @@ impl Directory {
                 }
             }
         }
+    }
+}
+
+/// A node that has just joined is pending for a moment, so the look that ends the wait is the result.
+async fn settle(
+    saved: impl Future<Output = bool>,
+    look: impl Fn() -> Confirmations,
+) -> Confirmations {
+    let deadline = Instant::now() + CONFIRMATION_TIME;
+    let is_saved = timeout_at(deadline, saved).await == Ok(true);
+    loop {
+        let seen = look();
+        if seen.pending.is_empty() || Instant::now() >= deadline {
+            return Confirmations { is_saved, ..seen };
+        }
+        sleep(CHORE_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    /// The ledger is saved after a second, and a node is pending in these milliseconds.
+    async fn settle_beside(pending: Range<u128>) -> (Confirmations, Duration) {
+        let start = Instant::now();
+        let saved = async {
+            sleep(Duration::from_secs(1)).await;
+            true
+        };
+        let look = || {
+            let name = pending.contains(&start.elapsed().as_millis()).then(|| "late".into());
+            Confirmations { pending: Vec::from_iter(name), ..Default::default() }
+        };
+        (settle(saved, look).await, start.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_joins_just_as_the_ledger_is_saved_is_awaited() {
+        let (seen, _) = settle_beside(990..1010).await;
+        assert!(seen.is_saved && seen.pending.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_never_confirms_is_named_in_time() {
+        let (seen, took) = settle_beside(0..u128::MAX).await;
+        assert_eq!(seen.pending, ["late".into()]);
+        assert!(took <= CONFIRMATION_TIME + CHORE_INTERVAL);
     }
 }
