@@ -119,8 +119,12 @@ def test_requests_stay_in_their_region_and_cells_drain_and_fill_gradually(world)
 
     world.kill("b")
     assert set(homes(world["a"])) == {"a"}
-    for node in world.cells["b"].nodes:
-        node.start(*["--cell-ramp-s", 100_000] * (node.role == "router"))
+    # A router that hears no other cell for 2.5 s takes the fleet to be idle, and fills at once.
+    for router in world.cells["b"].of("router"):
+        router.start("--cell-ramp-s", 100_000)
+    for router in world.cells["b"].of("router"):
+        sees(router.answers("/live"), a="live", c="live")
+    world.cells["b"]["worker-0"].start()
     sees(world["a"], b="filling")
     assert cells_at(world["a"])["b"]["fill"] < 0.01 and set(homes(world["a"])) == {"a"}
 

@@ -6,13 +6,14 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import KEYS, bearer, complete, prompt_of, quillpath
-from cluster import eventually, request, up
-from fleet import ask, in_background, repeating
+from cluster import binary, eventually, request, up
+from fleet import ask, repeating
 from playwright.sync_api import expect, sync_playwright
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
@@ -458,17 +459,19 @@ def test_a_load_report_draws_no_wait_through_an_outage(page, tmp_path):
     with up("--profile", "light", "--workers", 1, "--stores", 0, "--speed", 10) as cluster:
         (router,), (worker,) = cluster.routers, cluster.workers
         flags = ["--cluster", cluster.folder, "--no-fill", "--rate", 10, "--duration", 30]
-        load = in_background(quillpath, "load", *flags, "--report", report)
+        argv = [binary(), "load", *map(str, flags), "--report", report]
 
-        def is_steady():
-            history = router.call("/status").json()["cluster"]["history"][-5:]
-            return [5 <= it["requests"]["answered"] <= 20 for it in history] == [True] * 5
+        def answered():
+            return router.call("/status").json()["traffic"]["since_start"]["requests"]["answered"]
 
-        eventually(is_steady, "the timed step", 60)
-        os.kill(worker.pid, signal.SIGSTOP)
-        time.sleep(16)
-        os.kill(worker.pid, signal.SIGCONT)
-        load.join()
+        with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as load:
+            assert any(line.startswith("warmed up") for line in load.stderr)
+            before = answered()
+            eventually(lambda: answered() > before + 30, "the timed step")
+            os.kill(worker.pid, signal.SIGSTOP)
+            time.sleep(16)
+            os.kill(worker.pid, signal.SIGCONT)
+            load.communicate()
     page.goto(report.as_uri())
     lines = page.locator("svg", has_text="Seconds").first.locator('polyline[stroke-width="2"]')
     spans = lines.evaluate_all("all => all.map(it => it.getBBox()).map(it => [it.x, it.width])")
