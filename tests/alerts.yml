@@ -23,8 +23,9 @@ tests:
       - {series: 'quillpath_saturation{model="m"}', values: 0.7x17 1.2 1.2 0.7}
       - {series: 'quillpath_bridge_engine_up{instance="serving"}', values: 1x20}
       - {series: 'quillpath_bridge_engine_up{instance="loading"}', values: _x14 0x6}
-      - {series: 'quillpath_bridge_salt_check{result="honoured"}', values: 1x20}
-      - {series: 'quillpath_bridge_salt_check{result="ignored"}', values: 0x20}
+      # llama.cpp, with an owner.
+      - {series: 'quillpath_bridge_salt_check{result="ignored"}', values: 1x20}
+      - {series: quillpath_bridge_cache_barred, values: 0x20}
       # Huge prompts may take over 10 s.
       - {series: quillpath_late_first_tokens_total, values: 0x20}
       - {series: quillpath_time_to_first_token_seconds_count, values: 0+10010x20}
@@ -54,7 +55,7 @@ tests:
       - {series: 'quillpath_saturation{model="m"}', values: 0.9x20}
       - {series: 'quillpath_bridge_engine_up{instance="never"}', values: 0x20}
       - {series: 'quillpath_bridge_engine_up{instance="died"}', values: 1x17 0 0 0}
-      - {series: 'quillpath_bridge_salt_check{result="ignored"}', values: 1x20}
+      - {series: quillpath_bridge_cache_barred, values: 1x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m

@@ -22,6 +22,7 @@ OWN_SECRETS = {
     "secrets": {"cluster": "nodes", "admin": "nodes", "block": "blocks"},
     "tenants": {"existingSecret": "tenants"},
 }
+MONITORING = {"namespaceSelector": {"matchLabels": {"team": "monitoring"}}}
 EVERYTHING = {
     "image": {"repository": "registry.example:5000/quillpath", "pullSecrets": ["pull"]},
     "engines": {"selector": "app=vllm", "eventsPort": 5557, "replayPort": 5657, "seats": 64},
@@ -29,11 +30,15 @@ EVERYTHING = {
     "routers": {
         "tokenizers": [{"model": "a/b", "volume": {"configMap": {"name": "b"}}, "subPath": "b"}],
         "args": ["--max-wait-s=60"],
+        "requestLog": "/dev/stdout",
         "pod": {"labels": {"team": "ml"}, "nodeSelector": {"disk": "ssd"}},
     },
     "stores": {"replicas": 2, "copies": 2, "size": "2Ti", "storageClass": "fast"},
     "plugin": {"enabled": True, "model": "Qwen/Qwen3-8B", "args": ["--tool-call-parser", "hermes"]},
     "serviceMonitor": {"enabled": True, "labels": {"release": "prometheus"}},
+    "alerts": {"enabled": True, "labels": {"release": "prometheus"}},
+    "dashboard": {"enabled": True},
+    "networkPolicy": {"enabled": True, "admins": [MONITORING]},
     "httpRoute": {"enabled": True, "parentRefs": [{"name": "edge"}], "hostnames": ["llm.example"]},
     "autoscaling": {
         "enabled": True,
@@ -192,6 +197,54 @@ def test_keda_alone_sets_the_number_of_engines_by_this_releases_saturation():
         assert f"quillpath_saturation{series}" in spec["triggers"][0]["metadata"]["query"]
 
 
+def test_each_role_takes_variables_and_volumes_and_routers_take_sidecars():
+    def additions(name):
+        return {
+            "env": [{"name": "OTEL_SERVICE_NAME", "value": name}],
+            "volumes": [{"name": name, "emptyDir": {}}],
+            "volumeMounts": [{"name": name, "mountPath": f"/{name}"}],
+        }
+
+    values = {f"{role}s": additions(role) for role in ("router", "bridge", "store")}
+    values["routers"]["sidecars"] = [{"name": "shipper", "image": "shipper"}]
+    values["stores"]["replicas"] = 1
+    specs = {
+        it["spec"]["containers"][0]["name"]: it["spec"]
+        for it in pods(render(values | OWN_SECRETS)).values()
+    }
+    assert len(specs) == 3
+    for role, spec in specs.items():
+        found = spec["containers"][0] | {"volumes": spec["volumes"]}
+        assert all(entry in found[field] for field, [entry] in additions(role).items())
+    shipper = {"name": "shipper", "image": "shipper", "restartPolicy": "Always"}
+    assert specs["router"]["initContainers"][-1] == shipper
+
+
+def test_the_rules_and_the_dashboard_are_those_of_the_files():
+    objects = render(EVERYTHING | OWN_SECRETS)
+    rules, dashboard = (
+        objects["PrometheusRule", "quillpath"],
+        objects["ConfigMap", "quillpath-dashboard"],
+    )
+    assert rules["spec"] == yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())
+    assert rules["metadata"]["labels"]["release"] == "prometheus"
+    assert dashboard["data"]["quillpath.json"] == (ROOT / "deploy/grafana.json").read_text()
+
+
+def test_the_network_policy_covers_every_pod_and_opens_only_the_api_to_strangers():
+    objects = render(EVERYTHING | OWN_SECRETS)
+    policy = objects["NetworkPolicy", "quillpath"]["spec"]
+    admitted = {it["ports"][0]["port"]: it.get("from") for it in policy["ingress"]}
+    [ours] = admitted[8002]
+    assert admitted == {8000: None, 8001: [ours, MONITORING], 8002: [ours]}
+    for pod in pods(objects).values():
+        for selector in (policy["podSelector"], ours["podSelector"]):
+            assert selector["matchLabels"].items() <= pod["metadata"]["labels"].items()
+        assert {it["containerPort"] for it in pod["spec"]["containers"][0]["ports"]} <= set(
+            admitted
+        )
+
+
 def scaling(*targets):
     scaled = {"enabled": True, "prometheus": "http://prometheus", "targets": targets}
     return {"autoscaling": scaled, "serviceMonitor": {"enabled": True}}
@@ -222,6 +275,9 @@ MISTAKES = [
     ({"secrets": {"store": "stores"}}, "secrets.store needs secrets.cluster"),
     ({"plugin": {"enabled": True}}, "needs plugin.model"),
     ({"httpRoute": {"enabled": True}}, "needs httpRoute.parentRefs"),
+    ({"routers": {"requestLog": "requests.log"}}, "routers.requestLog"),
+    ({"alerts": {"enabled": True}}, "alerts.enabled needs serviceMonitor.enabled"),
+    ({"networkPolicy": {"enabled": True}, "serviceMonitor": {"enabled": True}}, "your Prometheus"),
     ({"autoscaling": {"enabled": True}}, "needs autoscaling.prometheus"),
     (scaling({"minReplicas": 1, "maxReplicas": 2}), "needs a name and a model"),
     (scaling({"name": "a", "model": "b", "minReplicas": 0, "maxReplicas": 2}), "minReplicas"),
@@ -509,6 +565,7 @@ def test_an_upgrade_restarts_bridges_just_if_their_tenant_changes_even_after_a_r
 
 CUSTOM_KINDS = {
     "ServiceMonitor": ("monitoring.coreos.com", "v1"),
+    "PrometheusRule": ("monitoring.coreos.com", "v1"),
     "HTTPRoute": ("gateway.networking.k8s.io", "v1"),
     "ScaledObject": ("keda.sh", "v1alpha1"),
 }
@@ -550,7 +607,7 @@ def test_the_server_takes_every_object_and_lets_bridges_only_follow_their_pods(a
 
     api.deploy({})
     api.deploy(EVERYTHING)
-    assert counts() == [1, 1, 2]
+    assert counts() == [1, 1, 1, 2]
     for bridge, own, other in (
         ("bridge", NAMESPACE, "models"),
         ("bridge-small", "models", NAMESPACE),
@@ -559,4 +616,4 @@ def test_the_server_takes_every_object_and_lets_bridges_only_follow_their_pods(a
         assert not may(bridge, "list", "pods", other)
         assert not may(bridge, "delete", "pods", own) and not may(bridge, "list", "secrets", own)
     api.helm("rollback", "quillpath", 1)
-    assert counts() == [0, 0, 0]
+    assert counts() == [0, 0, 0, 0]

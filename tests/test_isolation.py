@@ -74,6 +74,12 @@ def test_llama_cpp_serves_one_tenant_even_if_a_stranger_happens_to_miss(nodes):
     assert statuses(router) == [200, 403]
 
 
+@pytest.mark.parametrize("owned_by, barred", [("acme", 0), (None, 1)])
+def test_llama_cpp_raises_the_alert_only_if_it_has_no_owner(nodes, owned_by, barred):
+    _, bridge = serve(nodes, nodes.engine(owner="llamacpp"), owned_by=owned_by)
+    assert verdict(bridge) == ["ignored"] and metric(bridge, "bridge_cache_barred") == barred
+
+
 @pytest.mark.parametrize("owner", ["vllm", "sglang"])
 @pytest.mark.parametrize("honours_salts, result", [(True, "honoured"), (False, "ignored")])
 def test_an_engine_with_default_flags_is_judged_by_what_it_does(

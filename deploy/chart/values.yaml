@@ -63,7 +63,12 @@ routers:
   storageClass: ""
   indexMiB: 1024 # Its other memory follows from the limit below
   tokenizers: [] # Each is {model: NAME, volume: {persistentVolumeClaim: ...}, subPath: FOLDER}
+  requestLog: "" # /dev/stdout, or a file on a volume of your own
   args: []
+  env: [] # These four are added to the pod as they are
+  volumes: []
+  volumeMounts: []
+  sidecars: []
   resources:
     requests: {cpu: "1", memory: 4Gi}
     limits: {memory: 4Gi}
@@ -71,6 +76,9 @@ routers:
 
 bridges:
   replicas: 2 # For `engines`, and for each pool
+  env: []
+  volumes: []
+  volumeMounts: []
   resources:
     requests: {cpu: 500m, memory: 512Mi}
   pod: {}
@@ -84,6 +92,9 @@ stores:
   copies: 1 # How many keep each block. With more than 1, each store needs a node of its own
   handoverSeconds: 20 # For copying blocks to the other stores before one stops
   args: []
+  env: []
+  volumes: []
+  volumeMounts: []
   resources:
     requests: {cpu: "1", memory: 1Gi}
   pod: {}
@@ -118,6 +129,24 @@ serviceMonitor:
   enabled: false
   interval: 15s
   labels: {} # Those by which your Prometheus selects it
+
+# The rules of files/alerts.yml, as a PrometheusRule.
+alerts:
+  enabled: false
+  labels: {}
+
+# files/grafana.json, as a ConfigMap for Grafana's sidecar to load.
+dashboard:
+  enabled: false
+  labels: {grafana_dashboard: "1"}
+
+# Who may reach the release's pods, besides Quillpath's own in this namespace. Each list has the
+# entries of a NetworkPolicy's `from`.
+networkPolicy:
+  enabled: false
+  clients: [] # The API. Empty admits everyone
+  admins: [] # The admin API, which Prometheus scrapes
+  nodes: [] # Links, for cells or bridges elsewhere
 
 httpRoute:
   enabled: false

@@ -83,6 +83,7 @@ fn read(post: &Post) -> Vec<(&'static str, &'static str, Reading)> {
         ("mismatches", "Predictions that were wrong", counts("cause", &mismatches)),
         ("mismatch_alarm", "1 while most predictions are wrong", Reading::Levels(alarms.into())),
         ("salt_check", "1 for what the trial showed", Reading::Levels(checks.into())),
+        ("cache_barred", "1 while nobody may hit the engine's cache", Level(any(&|it| it.facts.isolation.sharing().trouble().is_some()).into())),
         ("tokens_per_second", "The engine's prefill speed", Mean(mean(&|it| it.queue.rate().into()))),
         ("latency_seconds", "The engine's time to the first token of a hit", Mean(mean(&|it| it.queue.latency().into()))),
         ("engine_memory_ratio", "The share of KV memory that requests pin", Mean(mean(&|it| gauges(it).memory_share.into()))),

@@ -89,6 +89,13 @@ spec:
   {{- end }}
 {{- end }}
 
+{{/* Takes a list from the values, and gives more entries for one of the chart's own. */}}
+{{- define "quillpath.items" -}}
+{{- range . }}
+- {{ toJson . }}
+{{- end }}
+{{- end }}
+
 {{/* Takes root, and may take tag. */}}
 {{- define "quillpath.image" -}}
 {{- $image := .root.Values.image -}}
@@ -124,7 +131,7 @@ volumeMounts:
   - {name: data, mountPath: /data}
 {{- end }}
 
-{{/* What every node's container has. Takes root, args, resources and the path that shows it ready. It may take the ConfigMap of more variables. */}}
+{{/* What every node's container has. Takes root, args, resources and the path that shows it ready. It may take the ConfigMap of more variables, and env. */}}
 {{- define "quillpath.node" -}}
 {{ include "quillpath.image" . }}
 args:
@@ -139,6 +146,7 @@ env:
   - {name: QUILLPATH_ADMIN, value: "0.0.0.0:8001"}
   - {name: QUILLPATH_LISTEN, value: "0.0.0.0:8002"}
   {{- include "quillpath.linkVariables" . | nindent 2 }}
+  {{- include "quillpath.items" .env | indent 2 }}
 ports:
   {{- if eq (first .args) "router" }}
   - {name: http, containerPort: 8000}

@@ -33,10 +33,12 @@ spec:
       containers:
         - name: bridge
           {{- /* One with no engine is not /ready, and would hold up an upgrade. */}}
-          {{- include "quillpath.node" (dict "variables" (print "tenant-of-" $poolName) "root" $ "args" (concat $args ($pool.args | default list)) "resources" $.Values.bridges.resources "ready" "/live") | nindent 10 }}
+          {{- include "quillpath.node" (dict "variables" (print "tenant-of-" $poolName) "root" $ "args" (concat $args ($pool.args | default list)) "resources" $.Values.bridges.resources "ready" "/live" "env" $.Values.bridges.env) | nindent 10 }}
           volumeMounts:
             - {name: secrets, mountPath: /secrets, readOnly: true}
+            {{- include "quillpath.items" $.Values.bridges.volumeMounts | indent 12 }}
       volumes:
+        {{- include "quillpath.items" $.Values.bridges.volumes | indent 8 }}
         - {{ include "quillpath.secrets" (list $ (dict
             "cluster.secret" (include "quillpath.secretName" (list $ "cluster"))
             "api-key" $pool.keySecret)) | indent 10 | trim }}

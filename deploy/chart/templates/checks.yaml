@@ -66,6 +66,14 @@
 {{- if and .Values.httpRoute.enabled (not .Values.httpRoute.parentRefs) }}
 {{- fail "httpRoute.enabled needs httpRoute.parentRefs, such as [{name: my-gateway}]." }}
 {{- end }}
+{{- if and (.Values.alerts).enabled (not .Values.serviceMonitor.enabled) }}
+{{- fail "alerts.enabled needs serviceMonitor.enabled, which gives the series their job." }}
+{{- end }}
+{{- with .Values.networkPolicy }}
+{{- if and .enabled $.Values.serviceMonitor.enabled (not .admins) }}
+{{- fail "networkPolicy.admins must admit your Prometheus, or it can scrape nothing." }}
+{{- end }}
+{{- end }}
 {{- with .Values.autoscaling }}
 {{- if .enabled }}
 {{- if not (and .prometheus .targets $.Values.serviceMonitor.enabled) }}

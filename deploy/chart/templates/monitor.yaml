@@ -28,3 +28,20 @@ spec:
       authorization:
         credentials: {name: {{ include "quillpath.secretName" (list . "admin") | quote }}, key: admin.token}
 {{- end }}
+{{- if (.Values.alerts).enabled }}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: PrometheusRule
+metadata:
+  {{- merge (include "quillpath.metadata" (list . "") | fromYaml) (dict "labels" .Values.alerts.labels) | toYaml | nindent 2 }}
+spec: {{ .Files.Get "files/alerts.yml" | fromYaml | toJson }}
+{{- end }}
+{{- if (.Values.dashboard).enabled }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  {{- merge (include "quillpath.metadata" (list . "dashboard") | fromYaml) (dict "labels" .Values.dashboard.labels) | toYaml | nindent 2 }}
+data:
+  quillpath.json: {{ .Files.Get "files/grafana.json" | toJson }}
+{{- end }}

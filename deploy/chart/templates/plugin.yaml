@@ -70,17 +70,13 @@ spec:
             - {name: PYTHONPATH, value: /quillpath/python}
             - {name: HOME, value: /cache}
             - {name: USER, value: vllm}
-            {{- range $values.env }}
-            - {{ toJson . }}
-            {{- end }}
+            {{- include "quillpath.items" $values.env | indent 12 }}
           resources: {{ toJson $values.resources }}
           volumeMounts:
             - {name: quillpath, mountPath: /quillpath}
             - {name: cache, mountPath: /cache}
             - {name: shm, mountPath: /dev/shm}
-            {{- range $values.volumeMounts }}
-            - {{ toJson . }}
-            {{- end }}
+            {{- include "quillpath.items" $values.volumeMounts | indent 12 }}
       containers:
         # It is live while its engine loads, and ready once that answers.
         - name: bridge
@@ -95,9 +91,7 @@ spec:
         - {{ include "quillpath.secrets" (list . (dict
             "cluster.secret" (include "quillpath.secretName" (list . "cluster"))
             "block.secret" (include "quillpath.secretName" (list . "block")))) | indent 10 | trim }}
-        {{- range $values.volumes }}
-        - {{ toJson . }}
-        {{- end }}
+        {{- include "quillpath.items" $values.volumes | indent 8 }}
 ---
 {{ include "quillpath.budget" (list . "engine") }}
 {{- end }}

@@ -14,6 +14,7 @@
 {{- $args = append $args "--cell-copies" }}
 {{- end }}
 {{- end }}
+{{- with $values.requestLog }}{{ $args = append $args (print "--request-log=" .) }}{{ end }}
 {{- range $number, $it := $values.tokenizers }}
 {{- $args = append $args (printf "--model-tokenizer=%s=%s" $it.model (printf "/tokenizers/%d/%s" $number ($it.subPath | default "") | clean)) }}
 {{- end }}
@@ -35,9 +36,13 @@ spec:
     {{- include "quillpath.pod" (dict "root" . "component" "router" "pod" $values.pod "grace" (add .Values.drainSeconds 20)) | nindent 4 }}
       initContainers:
         - {{ include "quillpath.migration" (dict "root" . "folder" "/data/router" "resources" $values.resources "secrets" "secrets") | indent 10 | trim }}
+        {{- /* With this policy they start before the router, and stop after it. */}}
+        {{- range $values.sidecars }}
+        - {{ merge (dict "restartPolicy" "Always") . | toJson }}
+        {{- end }}
       containers:
         - name: router
-          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready" "variables" "tenants-path") | nindent 10 }}
+          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready" "variables" "tenants-path" "env" $values.env) | nindent 10 }}
           # It leaves the Service before it stops taking requests.
           lifecycle:
             preStop: {sleep: {seconds: 5}}
@@ -47,7 +52,9 @@ spec:
             {{- range $number, $_ := $values.tokenizers }}
             - {name: tokenizer-{{ $number }}, mountPath: /tokenizers/{{ $number }}, readOnly: true}
             {{- end }}
+            {{- include "quillpath.items" $values.volumeMounts | indent 12 }}
       volumes:
+        {{- include "quillpath.items" $values.volumes | indent 8 }}
         - {{ include "quillpath.secrets" (list . (dict
             "cluster.secret" (include "quillpath.secretName" (list . "cluster"))
             "tenants.toml" (.Values.tenants.existingSecret | default (print $name "-tenants-file")))) | indent 10 | trim }}

@@ -44,7 +44,7 @@ spec:
       {{- end }}
       containers:
         - name: store
-          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready"
+          {{- include "quillpath.node" (dict "root" . "args" (concat $args $values.args) "resources" $values.resources "ready" "/ready" "env" $values.env
             "secretFile" ($derives | ternary "/derived/store.secret" "")) | nindent 10 }}
           volumeMounts:
             - {name: secrets, mountPath: /secrets, readOnly: true}
@@ -52,7 +52,9 @@ spec:
             {{- if $derives }}
             - {name: derived, mountPath: /derived, readOnly: true}
             {{- end }}
+            {{- include "quillpath.items" $values.volumeMounts | indent 12 }}
       volumes:
+        {{- include "quillpath.items" $values.volumes | indent 8 }}
         - {{ include "quillpath.secrets" (list . (dict "cluster.secret" .Values.secrets.store)) | indent 10 | trim }}
         {{- if $derives }}
         - {name: derived, emptyDir: {medium: Memory}}
