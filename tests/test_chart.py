@@ -164,8 +164,8 @@ def test_the_plug_ins_engine_and_its_bridge_agree():
     assert bridge["--engine-events"] == events["endpoint"]
     assert bridge["--engine-replay"] == events["replay_endpoint"]
     assert bridge["--engine-socket"] == transfer["kv_connector_extra_config"]["socket"]
-    copied = f" {copier['command'][2]}/{transfer['kv_connector_module_path']}/\n"
-    assert copied in (ROOT / "Dockerfile").read_text()
+    copied = f" {copier['command'][2][1:]}/{transfer['kv_connector_module_path']} "
+    assert copied in (ROOT / "scripts/image-files").read_text()
     tried = (ROOT / "docs/engines.md").read_text().split("## What was tried")[1]
     assert f"vLLM {engine['image'].split(':v')[1]}," in tried
 
