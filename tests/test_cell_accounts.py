@@ -1,15 +1,16 @@
 """Limits and health mean the same in several cells as in one."""
 
+import re
 import time
 
 import pytest
-from clients import expected, prompt_of
+from clients import expected, prompt_of, quillpath
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, metric, repeating
 from test_cell_choices import replace
 from test_cell_differences import start
 from test_usage import usage
-from world import answered, cell_of, prompt_at, sees
+from world import answered, cell_of, cells_at, prompt_at, sees
 
 APART = {"a": "east", "b": "west"}
 
@@ -74,6 +75,20 @@ def test_a_cell_that_is_lost_or_has_an_outage_shows_in_the_health_of_the_others(
     health_is(0)
     world.kill("b")
     health_is(1)
+
+
+def test_a_drained_cell_that_refuses_what_only_it_serves_shows_as_an_outage_everywhere(world):
+    start(world, a=[""], b=["", "--model=other"])
+    world.ready()
+    world["b"].call("/cell/drain", {"seconds": 0})
+    sees(world["a"], b="drained")
+    world.cells["b"]["worker-1"].kill()
+    with repeating(lambda: ask(world["b"], [1], "acme", model="other")):
+        for router in world.routers():
+            eventually(lambda it=router: cells_at(it)["b"]["has_outage"], "the outage to show")
+            table = quillpath("status", "--admin", router.admin).stdout
+            assert re.search(r"(?m)^ *b +- +outage ", table), table
+        eventually(lambda: cells_at(world["a"])["b"]["load"]["refused_share"] == 1, "refusals")
 
 
 def billed_to_ann(world):

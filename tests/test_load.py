@@ -139,6 +139,7 @@ def test_an_interrupted_run_reports_the_answers_that_it_has(tmp_path):
     # An answer may have left the router, and not yet have been read.
     cut, (step,) = 4 - report["checked"], report["steps"]
     assert f"an interruption left {cut} open requests out of the figures" in report["warnings"]
+    assert any(it.startswith("the run was interrupted") for it in report["warnings"])
     assert not step["failed"] and step["first_token"]["p99"] is not None
     assert 0 < cut < 4 and not report["wrong"] and not report["failures"]
     assert client.returncode == 1

@@ -15,6 +15,7 @@ from clients import KEYS, bearer, complete, prompt_of, quillpath
 from cluster import binary, eventually, request, up
 from fleet import ask, repeating
 from playwright.sync_api import expect, sync_playwright
+from world import answered, prompt_at
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -461,13 +462,13 @@ def test_a_load_report_draws_no_wait_through_an_outage(page, tmp_path):
         flags = ["--cluster", cluster.folder, "--no-fill", "--rate", 10, "--duration", 30]
         argv = [binary(), "load", *map(str, flags), "--report", report]
 
-        def answered():
+        def answers():
             return router.call("/status").json()["traffic"]["since_start"]["requests"]["answered"]
 
         with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as load:
             assert any(line.startswith("warmed up") for line in load.stderr)
-            before = answered()
-            eventually(lambda: answered() > before + 30, "the timed step")
+            before = answers()
+            eventually(lambda: answers() > before + 30, "the timed step")
             os.kill(worker.pid, signal.SIGSTOP)
             time.sleep(16)
             os.kill(worker.pid, signal.SIGCONT)
@@ -494,6 +495,23 @@ def test_it_lists_the_cells_and_marks_a_lost_one(page, world):
     expect(page.locator("#cells")).to_contain_text("a (this one)")
     world.kill("b")
     expect(page.locator("#cells .bad")).to_have_text("lost")
+
+
+def test_the_table_of_cells_gives_each_ones_load_and_page(page, world):
+    world.start("ab")
+    prompt = prompt_at(world["a"], "b")
+    page.goto(world["a"].admin)
+    own, other = (page.locator("#cells tr").nth(it) for it in (1, 2))
+    some = re.compile(r"^(?!0/s)[\d.]+K?/s$")
+    with repeating(lambda: answered(world["a"], prompt)):
+        expect(own.locator("[data-label=Forwards]")).to_have_text(some)
+        expect(other.locator("[data-label=Requests]")).to_have_text(some)
+        expect(other.locator("[data-label=Refused]")).to_have_text("0%")
+    page.fill("#prompt", json.dumps(prompt))
+    page.fill("#tenant", "acme")
+    page.click("#explain button")
+    expect(page.locator("#verdict")).to_contain_text("were not asked, and it may go to b.")
+    expect(other.get_by_role("link")).to_have_attribute("href", f"{world['b'].admin}/")
 
 
 def test_the_verdict_follows_a_drain_while_its_text_is_selected(page, nodes, pool):

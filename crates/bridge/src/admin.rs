@@ -26,7 +26,7 @@ pub async fn serve(args: &Args, crew: &Arc<Crew>) -> anyhow::Result<()> {
     let routes = explain_route(args, crew.clone()).route("/engines", get(engines));
     let routes = if args.test_hooks { routes.merge(test_hooks(crew.clone())) } else { routes };
     let is_ready = move || watched.posts().iter().any(|post| post.is_ready());
-    admin::serve(&args.holder.node, registry, is_ready, routes).await
+    admin::serve(&args.holder.node, registry, is_ready, routes).await.map(drop)
 }
 
 fn ranks(crew: &Crew) -> Vec<Arc<Bridge>> {

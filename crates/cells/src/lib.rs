@@ -11,6 +11,7 @@ mod homes;
 mod limits;
 mod link;
 mod listening;
+mod load;
 mod peers;
 mod policy;
 mod replying;
@@ -95,8 +96,7 @@ pub struct Cells {
     /// In the clock's nanoseconds. It lapses by itself if the router stands still.
     informed_until: AtomicU64,
     was_used: AtomicBool,
-    /// This cell's health, for the others to show.
-    pub has_outage: AtomicBool,
+    gauge: Mutex<load::Gauge>,
     /// Other routers' requests. It is closed when this one stops.
     guests: TaskTracker,
     kept: KeptReplies,
@@ -136,7 +136,7 @@ impl Cells {
             to_copy: args.cell_copies.then(Mutex::default),
             informed_until: AtomicU64::new(0),
             was_used: AtomicBool::new(false),
-            has_outage: AtomicBool::new(false),
+            gauge: Mutex::default(),
             guests: TaskTracker::new(),
             kept: KeptReplies::default(),
             forwarded,

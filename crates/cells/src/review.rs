@@ -221,16 +221,9 @@ impl Cells {
         let view = self.view.read();
         let direct = view.routes.iter().filter(|(_, route)| route.is_direct);
         let passes_to = direct.map(|(cell, _)| (cell.clone(), view.courses[cell])).collect();
-        let has_outage = self.has_outage.load(Relaxed);
-        state.pulse = Pulse {
-            takes_requests,
-            workers,
-            is_in_use,
-            course: None,
-            queues,
-            passes_to,
-            has_outage,
-        };
+        let load = self.gauge.lock().load.clone();
+        state.pulse =
+            Pulse { takes_requests, workers, is_in_use, course: None, queues, passes_to, load };
 
         // Of two cells, neither can tell which is the one that is cut off.
         let is_cut_off = view.other_cells == 0 && state.last_heard.len() > 1;

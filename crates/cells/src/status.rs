@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use quillpath_core::wire::{Course, ToCell};
+use quillpath_core::wire::{CellLoad, Course, ToCell};
 use quillpath_node::clock;
 use quillpath_node::ledger::unix_time;
 use quillpath_node::link::WRONG_SECRET;
@@ -46,9 +46,12 @@ pub struct CellStatus {
     /// The part of its conversations that it takes now, from 0 to 1.
     pub fill: f32,
     pub problem: Option<String>,
-    /// It is another cell, which takes requests although its own health is an outage.
+    /// It gets requests, although its own health is an outage.
     #[serde(default)]
     pub has_outage: bool,
+    /// As its busiest router sees it, with what all of them forward. `None` if none is heard.
+    #[serde(default)]
+    pub load: Option<CellLoad>,
     /// What the router's own cell still answers once drained, since no other could.
     #[serde(default)]
     pub still_serves: Vec<String>,
@@ -68,7 +71,7 @@ impl CellStatus {
             CellState::Indirect => "is reached only through another",
             CellState::Lost => "is out of reach",
             CellState::TurnedAway => "is turned away",
-            _ if self.has_outage => "has an outage, and its own status says why",
+            _ if self.has_outage && !self.own => "has an outage, and its own status says why",
             _ => return None,
         };
         let cause = self.problem.as_ref().map_or(String::new(), |it| format!(": {it}"));
@@ -128,10 +131,15 @@ impl Cells {
             let router = own.or_else(|| peers.iter().find_map(|it| it.1.router.as_ref()));
             let addresses =
                 own.map(|it| &it.address).into_iter().chain(peers.iter().map(|it| it.0));
-            let has_outage = own.is_none()
-                && site.is_some_and(|it| it.fill > 0.0)
-                && live.clone().any(|it| it.pulse.takes_requests && it.pulse.has_outage);
             let pulses = live.map(|it| &it.pulse).chain(own.and(Some(&state.pulse)));
+            let loads = pulses.clone().map(|it| &it.load);
+            let forwarded_per_s = loads.clone().map(|it| it.forwarded_per_s).sum();
+            let load = loads.max_by(|a, b| a.requests_per_s.total_cmp(&b.requests_per_s));
+            // A drained cell still gets the requests for a model that no other serves.
+            let is_used = site.is_some_and(|it| it.fill > 0.0)
+                || load.is_some_and(|it| it.requests_per_s > 0.0);
+            let has_outage =
+                is_used && pulses.clone().any(|it| it.takes_requests && it.load.has_outage);
             CellStatus {
                 name: name.clone(),
                 region: router.and_then(|it| it.region.clone()),
@@ -143,6 +151,7 @@ impl Cells {
                 fill: site.map_or((condition == CellState::Live).into(), |it| it.fill),
                 problem,
                 has_outage,
+                load: load.map(|it| CellLoad { forwarded_per_s, ..it.clone() }),
                 still_serves: match own.is_some() && condition == CellState::Drained {
                     true => view.served_only_by(name, &state.names, &state.profile.models),
                     false => Vec::new(),

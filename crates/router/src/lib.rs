@@ -130,12 +130,12 @@ pub async fn run(args: Args) -> Result<()> {
         dispatcher: dispatcher.clone(),
         cells,
     };
-    admin::serve(&args.node, parts, registry).await?;
+    let admin = admin::serve(&args.node, parts, registry).await?;
     tokio::spawn(quillpath_node::weight::follow_lateness());
     tracing::info!("serving clients on {}", api.address());
     let leaving = monitor.clone();
     let stop = stop.map(|()| leaving.note_leaving());
-    monitor.run_while(quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
+    monitor.run_while(admin, quotas.saving(usage_file, api.serve(dispatcher, metrics, stop))).await;
     directory.sign_off().await;
     Ok(())
 }

@@ -69,9 +69,22 @@ pub struct Pulse {
     pub queues: Vec<CellQueue>,
     /// The other cells to which it would pass a request on.
     pub passes_to: Vec<(Arc<str>, Course)>,
-    /// Its cell's health is an outage.
-    #[serde(default)]
+    pub load: CellLoad,
+}
+
+/// A router's view of its whole cell in the last ten seconds. It is only shown, and steers nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CellLoad {
     pub has_outage: bool,
+    pub requests_per_s: f32,
+    /// The part of them that was refused, apart from those past a tenant's own limit.
+    pub refused_share: f32,
+    /// That of its fullest model.
+    pub saturation: f32,
+    /// Those that this one router has passed to other cells.
+    pub forwarded_per_s: f32,
+    /// The URL of its live page.
+    pub page: Arc<str>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -148,6 +148,12 @@ impl Report {
             warnings
                 .push("the generator was over 50 ms late at p99, which counts as waiting".into());
         }
+        if run.was_interrupted {
+            warnings.push(
+                "the run was interrupted, so its last step may be short and later ones missing"
+                    .into(),
+            );
+        }
         let best = (steps.iter().map(|step| &step.summary).enumerate())
             .filter(|(_, summary)| summary.sustained)
             .max_by(|(_, a), (_, b)| a.offer.rate.total_cmp(&b.offer.rate));

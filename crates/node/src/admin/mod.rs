@@ -4,6 +4,7 @@ mod explain;
 mod guard;
 mod scrape;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,11 +49,12 @@ pub async fn serve(
     registry: Registry,
     ready: impl Fn() -> bool + Send + Sync + 'static,
     routes: Router,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<SocketAddr> {
     let guard = Arc::new(Guard::new(node)?);
     let listener = http::bind(node.admin)
         .with_context(|| format!("cannot listen on --admin {}", node.admin))?;
-    tracing::info!(address = %listener.local_addr()?, "serving the admin API");
+    let address = listener.local_addr()?;
+    tracing::info!(%address, "serving the admin API");
 
     let (registry, ready) = (Arc::new(registry), Arc::new(ready));
     // A router's takes milliseconds at 2,400 workers, for which a thread of sockets must not stop.
@@ -76,7 +78,7 @@ pub async fn serve(
     };
     let routes = Routes { app, in_flight: Semaphore::new(limits.connections / 2) };
     tokio::spawn(http::serve(listener, None, limits, routes, std::future::pending::<()>()));
-    Ok(())
+    Ok(address)
 }
 
 /// Serves axum's routes within the bounds of [`http::serve`].

@@ -28,16 +28,34 @@ impl Display for Reports<'_> {
             Report(status).fmt(f)?;
         }
         let rows = self.0.iter().take(1).flat_map(|status| &status.cells).map(|cell| {
+            let [requests, saturation, refused, forwarded] = match &cell.load {
+                Some(it) => [
+                    format!("{:.1}/s", it.requests_per_s),
+                    format!("{:.0}%", 100.0 * it.saturation),
+                    format!("{:.0}%", 100.0 * it.refused_share),
+                    format!("{:.1}/s", it.forwarded_per_s),
+                ],
+                None => ["-"; 4].map(String::from),
+            };
             [
                 cell.name.to_string(),
                 cell.region.as_deref().unwrap_or("-").into(),
-                crate::cell::words(cell.state),
+                if cell.has_outage { "outage".into() } else { crate::cell::words(cell.state) },
                 cell.routers.len().to_string(),
                 cell.workers.to_string(),
-                format!("{:.0}% of its conversations", 100.0 * cell.fill),
+                format!("{:.0}%", 100.0 * cell.fill),
+                requests,
+                saturation,
+                refused,
+                forwarded,
             ]
         });
-        write_table(f, ["Cell", "Region", "State", "Routers", "Workers", "Takes"], rows)
+        #[rustfmt::skip]
+        let heads = [
+            "Cell", "Region", "State", "Routers", "Workers", "Filled",
+            "Requests", "Saturation", "Refused", "Forwards",
+        ];
+        write_table(f, heads, rows)
     }
 }
 

@@ -9,6 +9,7 @@ mod shares;
 mod status;
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,7 +106,11 @@ pub struct Parts {
 /// Binds the admin address and serves it in the background.
 ///
 /// The metrics of requests, streams and worker load are added to `registry`.
-pub async fn serve(node: &NodeArgs, parts: Parts, mut registry: Registry) -> anyhow::Result<()> {
+pub async fn serve(
+    node: &NodeArgs,
+    parts: Parts,
+    mut registry: Registry,
+) -> anyhow::Result<SocketAddr> {
     let parts = Arc::new(parts);
     parts.directory.register_metrics(&mut registry);
     let scraped = parts.clone();

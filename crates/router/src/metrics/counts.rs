@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Versions;
 use super::waits::{Quantiles, Waits};
-use quillpath_api::Outcome;
+use quillpath_api::{Outcome, RefusalKind};
 
 /// The positions of breaks that are kept when counts are added.
 const KEPT_BREAKS: usize = 16;
@@ -204,4 +204,12 @@ pub struct Interval {
     pub computed_tokens: Misses,
     /// `None` if no answer began.
     pub first_token_seconds: Option<Quantiles>,
+}
+
+impl Interval {
+    /// A tenant that meets its own limit is no fault of the cluster's.
+    pub fn refused_within_limits(&self) -> u64 {
+        let limited = self.refusals.get(RefusalKind::TenantLimit.name());
+        self.requests.refused().saturating_sub(limited.copied().unwrap_or(0))
+    }
 }

@@ -152,10 +152,8 @@ fn tenants_files(cluster: &Cluster) -> Vec<(Level, String)> {
 /// The requests that were refused, failed or timed out, if they are many.
 fn unserved(cluster: &Cluster) -> Vec<(Level, String)> {
     let (requests, mut causes) = (cluster.recent.requests, cluster.recent.refusals.clone());
-    // A tenant that meets its own limit is no fault of the cluster's.
     causes.remove(RefusalKind::TenantLimit.name());
-    let limited = cluster.recent.refusals.get(RefusalKind::TenantLimit.name()).copied();
-    let refused = requests.refused().saturating_sub(limited.unwrap_or(0));
+    let refused = cluster.recent.refused_within_limits();
     let timed_out: u64 = cluster.models.iter().map(|model| model.timed_out).sum();
     // One user who changes their mind says nothing of the cluster.
     let timed_out = if timed_out > 1 { timed_out } else { 0 };

@@ -17,6 +17,7 @@ mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -25,7 +26,7 @@ use parking_lot::Mutex;
 use quillpath_cells::{CellStatus, Cells};
 use quillpath_core::names::Standing;
 use quillpath_core::wire::Slot;
-use quillpath_core::wire::{Load, Role};
+use quillpath_core::wire::{CellLoad, Load, Role};
 use quillpath_core::{TenantTag, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
@@ -161,18 +162,21 @@ impl Monitor {
     }
 
     /// Samples and shares until `serving` ends, and then tells the other routers that it was meant to.
-    pub async fn run_while(self: Arc<Self>, serving: impl Future<Output = ()>) {
+    pub async fn run_while(self: Arc<Self>, admin: SocketAddr, serving: impl Future<Output = ()>) {
+        let page = Arc::<str>::from(match self.address().rsplit_once(':') {
+            Some((host, _)) if admin.ip().is_unspecified() => {
+                format!("http://{host}:{}/", admin.port())
+            }
+            _ => format!("http://{admin}/"),
+        });
         let mut ticks = interval(SAMPLE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let share = async |has_left| {
-            let monitor = self.clone();
+            let (monitor, page) = (self.clone(), page.clone());
             let sample = move || {
                 let summary = monitor.sample();
                 if let Some(cells) = &monitor.cells {
-                    // The others see for themselves whether it has workers.
-                    let has_outage =
-                        summary.workers > 0 && monitor.view().health.level == Level::Outage;
-                    cells.has_outage.store(has_outage, Ordering::Relaxed);
+                    cells.note_load(monitor.view().load(summary.workers > 0, page));
                 }
                 summary
             };
@@ -377,6 +381,21 @@ fn add_queued_work<'a>(
 }
 
 impl View {
+    /// What other cells are told. They see for themselves whether it `has_workers`.
+    fn load(&self, has_workers: bool, page: Arc<str>) -> CellLoad {
+        let Cluster { recent, models, .. } = &self.cluster;
+        let requests =
+            recent.requests.answered + recent.requests.failed + recent.requests.refused();
+        CellLoad {
+            has_outage: has_workers && self.health.level == Level::Outage,
+            requests_per_s: requests as f32 / recent.seconds.max(1.0),
+            refused_share: recent.refused_within_limits() as f32 / requests.max(1) as f32,
+            saturation: models.iter().map(|it| it.saturation).fold(0.0, f32::max),
+            forwarded_per_s: 0.0,
+            page,
+        }
+    }
+
     /// A series for each worker from each router would number tens of thousands, so there are none.
     pub fn export(&self, scrape: &mut Scrape) -> fmt::Result {
         let help =

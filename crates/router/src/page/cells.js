@@ -1,12 +1,23 @@
 // The panel that lists the fleet's cells. All other panels show only this router's.
 
-import { $, element, percent, table, whole, words } from "./draw.js";
+import { $, element, percent, short, table, whole, words } from "./draw.js";
 
 const SOUND = ["live", "filling", "draining", "drained"];
 
+function nameOf({ name, own, load }) {
+  if (own) return `${name} (this one)`;
+  return load?.page.startsWith("http://") ? Object.assign(element("a", "", name), { href: load.page }) : name;
+}
+
+function figuresOf(load) {
+  if (!load) return Array(4).fill("–");
+  const refused = element("span", load.refused_share >= 0.01 ? "bad" : "", percent(load.refused_share, 1));
+  return [`${short(load.requests_per_s)}/s`, percent(load.saturation, 1), refused, `${short(load.forwarded_per_s)}/s`];
+}
+
 export function showCells({ cells }) {
   const row = (cell) => [
-    cell.own ? `${cell.name} (this one)` : cell.name,
+    nameOf(cell),
     cell.region ?? "–",
     cell.has_outage
       ? element("span", "bad", "outage")
@@ -14,7 +25,9 @@ export function showCells({ cells }) {
     whole(cell.routers.length),
     whole(cell.workers),
     `${percent(cell.fill, 1)} of its conversations`,
+    ...figuresOf(cell.load),
   ];
   $("cells").closest("section").hidden = !cells.length;
-  table("cells", ["Cell", "Region", "State", "Routers", "Workers", "Takes"], cells.map(row));
+  const heads = ["Cell", "Region", "State", "Routers", "Workers", "Takes", "Requests", "Saturation", "Refused", "Forwards"];
+  table("cells", heads, cells.map(row));
 }

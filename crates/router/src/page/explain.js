@@ -35,9 +35,11 @@ function question(text) {
   return text.replace("{", () => `{${added.join("")}`);
 }
 
-function verdict({ tokens, blocks, holders, candidates, refusal }) {
-  const holding = new Set(holders.map(({ node }) => node)).size;
-  const held = `${plural(tokens, "token")} in ${plural(blocks, "whole block")}, held by ${plural(holding, "node")}. `;
+function verdict({ tokens, blocks, holders, candidates, refusal }, others) {
+  const holding = plural(new Set(holders.map(({ node }) => node)).size, "node");
+  const scope = others.length ? ` of this cell. Other cells were not asked, and it may go to ${others.join(" or ")}` : "";
+  const held = `${plural(tokens, "token")} in ${plural(blocks, "whole block")}, held by ${holding}${scope}. `;
+  if (refusal && scope && !candidates.some((it) => it.admits)) return [held, `This cell would not take it: ${refusal}.`];
   if (refusal) return [held, element("b", "bad", `It would be refused: ${refusal}.`)];
   const best = candidates.find((candidate) => candidate.admits);
   const cached = percent(tokens - best.tokens.computed, tokens);
@@ -45,7 +47,7 @@ function verdict({ tokens, blocks, holders, candidates, refusal }) {
   return [held, `${best.node} scores best: it would ${plan}, and answer in about ${time(best.first_token_seconds)}.`];
 }
 
-function showExplanation(answer) {
+function showExplanation(answer, others) {
   const blocks = (ranges) => sum(ranges.map((range) => range.to_block - range.from_block));
   const span = (range) => [range.from_block / answer.blocks, range.to_block / answer.blocks];
   // Every worker may hold a system prompt, so each tier shows only the nodes that hold most.
@@ -58,7 +60,7 @@ function showExplanation(answer) {
     return [...shown.map(line), ...rest];
   };
   const held = (name) => answer.holders.filter(({ tier }) => tier === name);
-  fill("verdict", ...verdict(answer));
+  fill("verdict", ...verdict(answer, others));
   fill("holders", ...bars("fast", held("fast")), ...bars("in flight", answer.in_flight), ...bars("store", held("store")));
   const row = ({ node, tokens, first_token_seconds, score, admits }) => [
     node,
@@ -70,13 +72,14 @@ function showExplanation(answer) {
   table("candidates", heads, answer.candidates.slice(0, 5).map(row));
 }
 
-export async function explain(call) {
+/** `others` are the names of the other cells that take requests. */
+export async function explain(call, others) {
   getSelection().removeAllRanges();
   let subject = "Asked";
   try {
     const { text, slip } = request();
     const answer = await call("explain", question(text));
-    showExplanation(answer);
+    showExplanation(answer, others);
     if (slip) $("verdict").prepend(element("b", "bad", `This was read as plain text, since it is not JSON: ${slip}. `));
     subject = `Read as ${APIS[answer.api]} of the tenant ${answer.tenant},`;
   } catch (error) {

@@ -43,9 +43,11 @@ function showVerdict({ ready, traffic, health: { level, problems } }) {
   else showHealth("starting", "", ["This router has just started, and is still meeting the other nodes."]);
 }
 
+const servingOthers = (cells) => cells.filter((it) => !it.own && SERVING.includes(it.state)).map((it) => it.name);
+
 function showAbsence({ name, address, time, cluster, cells }) {
   const others = cluster.routers.filter((it) => it.address !== address && it.state === "live").map((it) => it.name);
-  others.push(...cells.filter((it) => !it.own && SERVING.includes(it.state)).map((it) => `the cell ${it.name}`));
+  others.push(...servingOthers(cells).map((it) => `the cell ${it}`));
   const ask = others.length ? `The cluster may well be serving: ask ${others.join(", ")}.` : "It knew of no other router.";
   const text = `${name} does not answer, so these are its figures of ${clock(time)}. ${ask}`;
   showHealth("not answering", others.length ? "" : "outage", [text]);
@@ -93,7 +95,7 @@ $("login").onsubmit = (event) => {
 };
 $("explain").onsubmit = (event) => {
   event.preventDefault();
-  explain(call);
+  explain(call, servingOthers(status.cells));
 };
 window.onresize = show;
 
