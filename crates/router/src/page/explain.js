@@ -8,6 +8,14 @@ const APIS = { completions: "a completion", chat: "a chat request", messages: "a
 let pasted = "";
 $("prompt").onpaste = (event) => (pasted = event.clipboardData.getData("text/plain"));
 
+// Chromium takes seconds to delete thousands of lines by itself.
+$("prompt").onbeforeinput = (event) => {
+  const box = event.target;
+  if (box.selectionEnd - box.selectionStart < 10_000 || event.inputType.startsWith("history")) return;
+  box.setRangeText("");
+  if (event.inputType.startsWith("delete")) event.preventDefault();
+};
+
 /** The box's content as the text of a request's body, and what is wrong with it if it looks like JSON. */
 function request() {
   const text = $("prompt").value.replace(pasted.replace(/\r\n?/g, "\n"), () => pasted);
