@@ -20,6 +20,11 @@ tests:
       - {series: quillpath_health, values: 0x18 1 2}
       - {series: quillpath_misconfigured_workers, values: 0x20}
       - {series: quillpath_tenants_file_bad, values: 0x20}
+      # A year's certificate with 20 days left, and a day's with 8 hours.
+      - {series: 'quillpath_certificate_start_timestamp_seconds{file="year"}', values: -29808000x20}
+      - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="year"}', values: 1728000x20}
+      - {series: 'quillpath_certificate_start_timestamp_seconds{file="day"}', values: -57600x20}
+      - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="day"}', values: 28800x20}
       - {series: 'quillpath_saturation{model="m"}', values: 0.7x17 1.2 1.2 0.7}
       - {series: 'quillpath_bridge_engine_up{instance="serving"}', values: 1x20}
       - {series: 'quillpath_bridge_engine_up{instance="loading"}', values: _x14 0x6}
@@ -52,6 +57,10 @@ tests:
       - {series: quillpath_health, values: 2x20}
       - {series: quillpath_misconfigured_workers, values: 1x20}
       - {series: quillpath_tenants_file_bad, values: 1x20}
+      - {series: 'quillpath_certificate_start_timestamp_seconds{file="year"}', values: -31363200x20}
+      - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="year"}', values: 172800x20}
+      - {series: 'quillpath_certificate_start_timestamp_seconds{file="day"}', values: -82800x20}
+      - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="day"}', values: 3600x20}
       - {series: 'quillpath_saturation{model="m"}', values: 0.9x20}
       - {series: 'quillpath_bridge_engine_up{instance="never"}', values: 0x20}
       - {series: 'quillpath_bridge_engine_up{instance="died"}', values: 1x17 0 0 0}
@@ -75,6 +84,7 @@ tests:
           - {labels: '{alertname="QuillpathEngineDown"}', value: 1}
           - {labels: '{alertname="QuillpathEngineDied"}', value: 1}
           - {labels: '{alertname="QuillpathTenantsFileBad"}', value: 1}
+          - {labels: '{alertname="QuillpathCertificateExpiring"}', value: 2}
           - {labels: '{alertname="QuillpathWorkersMisconfigured"}', value: 1}
           - {labels: '{alertname="QuillpathEngineNotIsolating"}', value: 1}
           - {labels: '{alertname="QuillpathSaturated"}', value: 1}

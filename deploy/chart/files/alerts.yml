@@ -48,6 +48,17 @@ groups:
         annotations:
           summary: A router cannot use its tenants file. New keys do not work, and it would not restart.
           action: Run `quillpath status`, which names the line.
+      # A short-lived certificate counts only in the last fifth of its life, when its renewal is late.
+      - alert: QuillpathCertificateExpiring
+        expr: >-
+          quillpath_certificate_expiry_timestamp_seconds - time() < clamp_max(
+          (quillpath_certificate_expiry_timestamp_seconds - quillpath_certificate_start_timestamp_seconds) / 5,
+          14 * 86400)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate {{ $labels.file }} of {{ $labels.instance }} is about to expire, or has expired.
+          action: Replace its files. The node takes them without a restart.
       - alert: QuillpathNodesDown
         expr: avg(up{job="quillpath"}) < 0.97
         for: 5m
