@@ -15,6 +15,7 @@ PLAIN = '# ours\n[tenants.acme]\nkeys = ["sk-1", "sk-2"] # two\n\n[tenants.z]\nk
 SPELLINGS = {
     "plain": PLAIN,
     "windows": "\ufeff" + PLAIN.replace("\n", "\r\n"),
+    "people": PLAIN + "[tenants.acme.each_person]\nopen_requests = 2\n",
     "unended": PLAIN.rstrip(),
     "quoted": PLAIN.replace("tenants.acme", " 'tenants' . \"acme\" ").replace("keys", '  "keys"'),
     "long list": PLAIN.replace('["sk-1", "sk-2"] # two', '[\n\t"sk-1", # two\n\t"sk-2",\n]'),

@@ -66,12 +66,12 @@ impl<B: Backend> Service<B> {
         let mut tally = Tally::open(&unobserved, path_to_count(kind), "", head);
         let counted = async {
             let (_, grant, received) = self.take_body(head, body, connection, &mut tally).await?;
-            let standing = match grant.limits() {
-                Some(limits) => {
+            let standing = match grant.has_limits() {
+                true => {
                     tally.meter(true);
-                    self.charge(&grant.tenant, limits, [1, 0, 0], head, &mut tally).await?
+                    self.charge(&grant, [1, 0, 0], head, &mut tally).await?
                 }
-                None => Vec::new(),
+                false => Vec::new(),
             };
             Ok((self.counted(kind, head, grant, received, &mut tally).await?, standing))
         };

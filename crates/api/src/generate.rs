@@ -9,13 +9,13 @@ use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{Response, StatusCode};
+use quillpath_core::Time;
 use quillpath_core::model::OutputToken;
 use quillpath_core::quota::Limits;
 use quillpath_core::scheduler::Priority;
 use quillpath_core::wire::{
     MAX_ORDER_WEIGHT, PROGRESS_INTERVAL, Relay, TokenSources, Update, in_proportion,
 };
-use quillpath_core::{Tenant, Time};
 use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
 use serde_json::json;
 
@@ -43,6 +43,7 @@ use super::prepare::{Asked, Received};
 use super::service::{PREFETCH, Service};
 use super::{Answer, Backend, Outcome, Request, Unread};
 use quillpath_core::stop::TOKEN_BYTES;
+use quillpath_directory::quota::DECISION_TIME;
 use quillpath_node::http::Connection;
 use quillpath_tenants::Grant;
 
@@ -124,9 +125,9 @@ impl<B: Backend> Service<B> {
                 request.batch = PROGRESS_INTERVAL;
             }
             self.check_countable(&admitted.asked, &mut tally)?;
-            let limits = admitted.asked.grant.limits();
+            let grant = &admitted.asked.grant;
             standing =
-                self.ask_limits(&mut request, limits, output_tokens, head, &mut tally).await?;
+                self.ask_limits(&mut request, grant, output_tokens, head, &mut tally).await?;
             if request.meter.is_some() && request.model.is_engine() {
                 self.prepare_counts(&mut request, &admitted.asked, &mut tally);
             }
@@ -191,15 +192,15 @@ impl<B: Backend> Service<B> {
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
         let mut tally = Tally::open(self, shape.path(), PREFETCH, head);
-        let (is_guessed, limits, mut request) =
+        let (is_guessed, grant, mut request) =
             match self.admit(shape, head, body, connection, &mut tally).await {
                 Ok(mut admitted) => {
-                    let limits = admitted.asked.grant.limits();
-                    (admitted.asked.is_guessed, limits, self.request(&mut admitted, head, 0..0))
+                    let grant = admitted.asked.grant.clone();
+                    (admitted.asked.is_guessed, grant, self.request(&mut admitted, head, 0..0))
                 }
                 Err(error) => return tally.refuse(error).await,
             };
-        if let Err(error) = self.ask_limits(&mut request, limits, 0, head, &mut tally).await {
+        if let Err(error) = self.ask_limits(&mut request, &grant, 0, head, &mut tally).await {
             return tally.refuse(error).await;
         }
         let guessed = request.prompt.token_count() as u32;
@@ -327,7 +328,7 @@ impl<B: Backend> Service<B> {
 
     fn check_countable(&self, asked: &Asked, tally: &mut Tally) -> Result<(), ApiError> {
         if asked.answers > 1
-            && tally.meter(asked.grant.limits().is_some()).is_some()
+            && tally.meter(asked.grant.has_limits()).is_some()
             && let Some(catalog) = self.backend.catalog(&asked.model)
         {
             tally.batch = DoubtfulBatch::at(catalog.worst_counter, asked.max_tokens)?;
@@ -339,47 +340,63 @@ impl<B: Backend> Service<B> {
     pub async fn ask_limits(
         &self,
         request: &mut Request,
-        limits: Option<Limits>,
+        grant: &Grant,
         output_tokens: u32,
         head: &Head,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
-        let tenant = &request.namespace.tenant;
-        request.meter = tally.meter(limits.is_some());
+        request.meter = tally.meter(grant.has_limits());
         if let Some(trace) = request.trace().filter(|_| request.model.is_engine()).cloned() {
             trace.pass_on(&mut request.headers);
         }
-        let Some(limits) = limits else { return Ok(Vec::new()) };
+        if !grant.has_limits() {
+            return Ok(Vec::new());
+        }
         let Request { model, namespace, prompt, arrived, .. } = &*request;
         let uncached = self.backend.uncached_tokens(model, namespace, prompt, *arrived).await;
         let estimate = [1, uncached, output_tokens].map(i64::from);
-        self.charge(tenant, limits, estimate, head, tally).await
+        self.charge(grant, estimate, head, tally).await
     }
 
     /// Charges so many requests, computed tokens and output tokens, unless they pass a limit.
     pub async fn charge(
         &self,
-        tenant: &Tenant,
-        limits: Limits,
+        grant: &Grant,
         estimate: [i64; 3],
         head: &Head,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
-        let verdict;
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
-        let (enforced, estimate) = match head.was_admitted() {
-            true => (Limits::default(), [0, estimate[1], estimate[2]]),
-            false => (limits, estimate),
-        };
-        let decision = match self.api.cells.get() {
-            Some(cells) => Box::pin(cells.ask(tenant, enforced, estimate)).await,
-            None => self.api.quotas.ask(tenant, enforced, estimate).await,
-        };
-        (verdict, tally.permit) = decision.ok_or_else(unknown)?;
-        head.visit
-            .iter()
-            .for_each(|visit| visit.note(|it| it.spent.is_admitted = tally.permit.is_some()));
-        limits::standing(limits, verdict.restated(enforced, limits), head.dialect)
+        let (mut judged, began) = (Vec::new(), tokio::time::Instant::now());
+        for (scope, account, limits) in grant.accounts() {
+            let (enforced, estimate) = match head.was_admitted() {
+                true => (Limits::default(), [0, estimate[1], estimate[2]]),
+                false => (limits, estimate),
+            };
+            let asking = async {
+                match self.api.cells.get() {
+                    Some(cells) => Box::pin(cells.ask(&account, enforced, estimate)).await,
+                    None => self.api.quotas.ask(&account, enforced, estimate).await,
+                }
+            };
+            // The first question keeps to that time by itself.
+            let time = if judged.is_empty() { 2 * DECISION_TIME } else { DECISION_TIME };
+            let decision = tokio::time::timeout_at(began + time, asking).await.ok().flatten();
+            let Some((verdict, permit)) = decision else {
+                tally.withdraw();
+                return Err(unknown());
+            };
+            let verdict = verdict.restated(enforced, limits);
+            judged.push(limits::Judged { scope, limits, verdict });
+            let Some(permit) = permit else {
+                tally.withdraw();
+                break;
+            };
+            tally.permits.push(permit);
+        }
+        let is_admitted = !tally.permits.is_empty();
+        head.visit.iter().for_each(|visit| visit.note(|it| it.spent.is_admitted = is_admitted));
+        limits::standing(&judged, head.dialect)
     }
 
     /// The last engine that was open to a tenant may have gone to another while its request waited.

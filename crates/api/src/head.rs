@@ -13,7 +13,6 @@ use super::Api;
 use super::error::{ApiError, Dialect};
 use crate::Visit;
 use quillpath_node::http::Outlet;
-use quillpath_tenants::file::hash;
 use quillpath_tenants::{Grant, Tenants, Unserved, Watch};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
@@ -31,6 +30,7 @@ const ANTHROPIC_REQUEST_ID: HeaderName = HeaderName::from_static("request-id");
 /// Claude Code's, Codex's, and that of several load generators and gateways.
 const SESSION_HEADERS: [&str; 3] = ["x-claude-code-session-id", "session-id", "x-session-affinity"];
 pub const NO_TENANTS: &str = "this router cannot check the key until its tenants file is put right";
+const NO_PROVIDER: &str = "this router cannot check the token until it reaches its provider";
 const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
@@ -163,7 +163,7 @@ impl Head {
     }
 
     pub fn key_hash(&self) -> Option<KeyHash> {
-        self.visit.as_ref().map_or_else(|| self.key.as_deref().map(hash), |it| it.key)
+        self.grant.as_ref().ok()?.key
     }
 
     pub async fn identify(&mut self, tenants: &Tenants) {
@@ -174,8 +174,7 @@ impl Head {
         if self.visit.is_some() {
             return self.grant.clone();
         }
-        tenants.fresh(self.key.as_deref()).await;
-        tenants.identify(self.key.as_deref()).map(Arc::new)
+        tenants.authenticate(self.key.as_deref()).await.map(Arc::new)
     }
 
     pub fn request_id(&self) -> &str {
@@ -231,6 +230,8 @@ impl Head {
     fn unauthorised(&self, why: Unserved) -> ApiError {
         let message = match (why, &self.key) {
             (Unserved::Unknown, _) => return ApiError::unavailable(NO_TENANTS),
+            (Unserved::NoProvider, _) => return ApiError::unavailable(NO_PROVIDER),
+            (Unserved::BadToken(why), _) => format!("the token {why}"),
             (Unserved::Removed(next), _) => format!(
                 "the API key's tenant was removed; a new holder of its name needs `term = {next}` \
                  in the tenants file"

@@ -95,10 +95,10 @@ impl<B: Backend> Service<B> {
         patience: Patience,
     ) -> Result<(), ApiError> {
         let grant = head.grant()?;
-        if let Some(limits) = grant.limits().filter(|_| !head.was_admitted())
-            && let Some(verdict) = self.api.quotas.refuses_all(&grant.tenant, limits).await
-        {
-            limits::standing(limits, verdict, head.dialect)?;
+        for (scope, account, limits) in grant.accounts().filter(|_| !head.was_admitted()) {
+            if let Some(verdict) = self.api.quotas.refuses_all(&account, limits).await {
+                limits::standing(&[limits::Judged { scope, limits, verdict }], head.dialect)?;
+            }
         }
         self.api.metering.ensure_room()?;
         room.account.turns.enter(patience).await

@@ -192,8 +192,7 @@ impl<B: Backend> Service<B> {
             wants_counts: false,
             is_guessed: true,
         };
-        *headers =
-            self.ask_limits(&mut request, grant.limits(), likely_tokens, head, tally).await?;
+        *headers = self.ask_limits(&mut request, &grant, likely_tokens, head, tally).await?;
         // Engines show that they lack a task only when they are first asked for it.
         let check = || check_task(self.backend.catalog(&model).as_deref(), task, &model);
         let lacking = async {

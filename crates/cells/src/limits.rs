@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use quillpath_core::Time;
 use quillpath_core::quota::{Amounts, Arbiter, Limits, Measure, Replica, Used, Verdict};
 use quillpath_core::wire::{CellUsage, Incarnation, ToCell, ToRouter};
-use quillpath_core::{Tenant, Time};
 use quillpath_directory::quota::Decision;
 use quillpath_node::link::Frame;
 use quillpath_node::{clock, mint};
@@ -43,11 +43,11 @@ impl Cells {
     /// are waited for only if the request would otherwise have to be refused.
     pub async fn ask(
         self: &Arc<Self>,
-        tenant: &Tenant,
+        account: &Arc<str>,
         limits: Limits,
         estimate: Amounts,
     ) -> Option<Decision> {
-        let (account, shares, began) = (tenant.account(), &self.accounts.shares, clock::now());
+        let (account, shares, began) = (account.clone(), &self.accounts.shares, clock::now());
         let elsewhere = || shares.lock().elsewhere(clock::now(), &account);
         let may_try_after = |tries| tries < TRIES && clock::now() - began <= TRYING_TIME;
         let mut tries = 0;
@@ -55,7 +55,7 @@ impl Cells {
             tries += 1;
             let (before, asked) = (elsewhere(), clock::now());
             let (verdict, permit) =
-                self.directory.quotas.ask_beside(tenant, limits, estimate, before).await?;
+                self.directory.quotas.ask_beside(&account, limits, estimate, before).await?;
             // Cells are counted at different moments, so a client that has just moved on from one
             // to another can count in both.
             let is_in_doubt = |measure| match measure {

@@ -4,19 +4,25 @@
 //! that tenant's requests. A router keeps its own part of the usage and sends each change to every
 //! other, so that any can take over. A router that has stopped cannot, so routers also pass
 //! [`Replica`]s of what they hold to each other and to their disks. Nothing is agreed on.
+//!
+//! A person, and anyone's day, is counted as one more tenant, under its [`Scope::account`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use crate::Time;
 use crate::wire::Incarnation;
+use crate::{Tenant, Time};
 
 /// Usage counts until a whole minute after the end of its second. A token bucket of the same size
 /// would let twice the limit through in a minute that follows a quiet one.
 const WINDOW_SECONDS: u64 = 61;
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+/// Begins the name of a day's account, and of no other.
+const DAILY: &str = "day ";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Measure {
@@ -31,14 +37,76 @@ impl Measure {
     pub const ALL: [Self; 4] =
         [Self::Requests, Self::ComputedTokens, Self::OutputTokens, Self::OpenRequests];
 
-    /// Its name in the tenants file.
-    pub fn setting(self) -> &'static str {
+    /// Its name in the tenants file, if it can be limited over that period.
+    pub fn setting(self, period: Period) -> Option<&'static str> {
+        Some(match (self, period) {
+            (Self::Requests, Period::Minute) => "requests_per_minute",
+            (Self::ComputedTokens, Period::Minute) => "computed_tokens_per_minute",
+            (Self::OutputTokens, Period::Minute) => "output_tokens_per_minute",
+            (Self::OpenRequests, Period::Minute) => "open_requests",
+            (Self::Requests, Period::Day) => "requests_per_day",
+            (Self::ComputedTokens, Period::Day) => "computed_tokens_per_day",
+            (Self::OutputTokens, Period::Day) => "output_tokens_per_day",
+            (Self::OpenRequests, Period::Day) => return None,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Period {
+    /// From midnight to midnight in UTC.
+    Day,
+    Minute,
+}
+
+impl Period {
+    pub const ALL: [Self; 2] = [Self::Minute, Self::Day];
+
+    /// The second to which usage is charged `now`. A whole day's has the one that expires at
+    /// midnight, so it takes one entry, and is counted, copied and saved like a minute's.
+    pub fn second(self, now: Time, unix_time: Duration) -> Second {
         match self {
-            Self::Requests => "requests_per_minute",
-            Self::ComputedTokens => "computed_tokens_per_minute",
-            Self::OutputTokens => "output_tokens_per_minute",
-            Self::OpenRequests => "open_requests",
+            Self::Minute => Second::of(now),
+            Self::Day => Second::of(now + until_midnight(unix_time) - Duration::from_secs(60)),
         }
+    }
+}
+
+pub fn until_midnight(unix_time: Duration) -> Duration {
+    Duration::from_secs((unix_time.as_secs() / DAY_SECONDS + 1) * DAY_SECONDS) - unix_time
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Holder {
+    Person,
+    Tenant,
+}
+
+/// What a set of [`Limits`] holds for. A request is judged in their order, so a person who is past
+/// a limit takes none of the tenant's room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Scope(pub Holder, pub Period);
+
+impl Scope {
+    pub const TENANTS_MINUTE: Self = Self(Holder::Tenant, Period::Minute);
+
+    pub fn of(account: &str) -> Self {
+        let (period, rest) =
+            account.strip_prefix(DAILY).map_or((Period::Minute, account), |it| (Period::Day, it));
+        Self(if rest.starts_with('@') { Holder::Person } else { Holder::Tenant }, period)
+    }
+
+    /// The name under which its usage is counted. `None` for a person's, if the request is nobody's.
+    pub fn account(self, tenant: &Tenant, person: Option<&str>) -> Option<Arc<str>> {
+        let (tenant, day) = (tenant.account(), if self.1 == Period::Day { DAILY } else { "" });
+        Some(match self {
+            Self::TENANTS_MINUTE => tenant,
+            Self(Holder::Tenant, _) => format!("{day}{tenant}").into(),
+            Self(Holder::Person, _) => {
+                let hash = u64::from_le_bytes(*Sha256::digest(person?).first_chunk()?);
+                format!("{day}@{hash:016x} {tenant}").into()
+            }
+        })
     }
 }
 
@@ -340,6 +408,12 @@ impl Arbiter {
         }
     }
 
+    /// Changes whenever any usage does, but for its expiry.
+    pub fn mark(&self) -> u64 {
+        let all = self.routers.values().flat_map(|router| router.tenants.values());
+        all.fold(0, |sum, it| sum.wrapping_add(it.version.0 + 1))
+    }
+
     /// Frees what no longer counts.
     pub fn sweep(&mut self, now: Time) {
         self.routers.retain(|_, router| {
@@ -376,9 +450,10 @@ impl Arbiter {
     ) -> Verdict {
         let here = self.used(now, tenant);
         let used: [i64; 4] = std::array::from_fn(|at| here[at] + i64::from(elsewhere[at]));
+        let limited = Measure::ALL.into_iter().filter(|&it| limits.0[it as usize].is_some());
         let limits = limits.0.map(|limit| i64::from(limit.unwrap_or(u32::MAX)));
         let wanted = [estimate[0], estimate[1], estimate[2], 1];
-        let refusals = Measure::ALL.into_iter().filter_map(|measure| {
+        let refusals = limited.filter_map(|measure| {
             let at = measure as usize;
             // A request that is larger than a limit may start once nothing else counts against it.
             let excess = used[at] + wanted[at].min(limits[at]) - limits[at];
@@ -464,6 +539,28 @@ mod tests {
         };
         assert_eq!((wait(30_000, 200), wait(30_000, 5000)), (Some(31), Some(51)));
         assert_eq!((wait(81_000, 5000), wait(82_000, 1)), (None, Some(60)));
+    }
+
+    #[test]
+    fn a_days_usage_is_one_entry_that_counts_until_midnight() {
+        let (mut arbiter, me) = (Arbiter::default(), Incarnation(1));
+        // This clock began at noon.
+        for millis in (100..43_200_000).step_by(432_007) {
+            let second = Period::Day.second(at(millis), Duration::from_millis(43_200_000 + millis));
+            let change = Change::Add(second, [1, 0, 0]);
+            arbiter.handle(at(millis), me, Call::Change("day a".into(), Version(millis), change));
+        }
+        assert_eq!(arbiter.routers[&me].tenants["day a"].seconds.len(), 1);
+        arbiter.left(me);
+        arbiter.sweep(at(43_199_999));
+        assert_eq!([43_199_999, 43_201_000].map(|it| arbiter.used(at(it), "day a")[0]), [100, 0]);
+    }
+
+    #[test]
+    fn a_measure_with_no_limit_refuses_nothing() {
+        let (mut arbiter, limits) = (Arbiter::default(), Limits([Some(9), None, None, None]));
+        ask(&mut arbiter, 0, 0, limits, [1, 1 << 33, 0]);
+        assert_eq!(ask(&mut arbiter, 1, 0, limits, [1, 1, 0]).refusal, None);
     }
 
     #[test]

@@ -63,6 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
     ledger.read_from(data)?;
     ledger.change(|ledger| ledger.write_as(quillpath_node::mint::number()));
     let tenants = Tenants::open_for_router(args.api.tenants.as_deref())?.in_cluster(ledger.clone());
+    let tenants = tenants.saving_in(data);
     let cells = Cells::new(&args.cells, &network, &directory, data)?;
     let api = Api::new(&args.api, tenants, directory.quotas.clone(), Some(data))?;
     let (memos, encoders) = (api.clone(), api.clone());

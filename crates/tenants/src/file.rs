@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use quillpath_core::quota::Measure;
+use quillpath_core::quota::Holder;
 use quillpath_core::scheduler::Priority;
 use quillpath_core::wire::Bounds;
 use quillpath_core::{Fingerprint, IdBasis, KeyHash, TenantId, TenantTag, Term};
@@ -21,6 +21,8 @@ use toml::de::{DeString, DeTable, DeValue};
 use quillpath_node::args::positive;
 
 use crate::key::Key;
+use crate::limits::{self, EACH_PERSON, PEOPLE, People};
+use crate::oidc::Rule;
 
 /// From the promised wait to the time after which OpenAI's and Anthropic's SDKs give up.
 pub const MAX_WAITS: std::ops::RangeInclusive<Duration> =
@@ -41,6 +43,8 @@ pub struct Listing {
     /// The tenants that have such a name, in order.
     pub telling: Vec<Arc<str>>,
     key_lengths: BTreeSet<usize>,
+    /// By issuer, in the file's order. Each is among the `keys` too.
+    pub(super) rules: HashMap<Arc<str>, Vec<Rule>>,
     pub tenants: HashMap<Arc<str>, Settings>,
     pub next_terms: HashMap<TenantTag, Term>,
     pub(super) has_ids: bool,
@@ -78,6 +82,15 @@ impl Listing {
 
     pub fn entry(&self, key: &KeyHash) -> Option<(&Arc<str>, &Settings)> {
         self.tenants.get_key_value(self.keys.get(key).filter(|_| !self.revoked.contains(key))?)
+    }
+
+    pub(super) fn rules(&self) -> impl Iterator<Item = &Rule> {
+        self.rules.values().flatten()
+    }
+
+    /// Whether it stands for a provider's tokens.
+    pub fn is_rule(&self, key: &KeyHash) -> bool {
+        self.rules().any(|rule| rule.key == *key)
     }
 
     pub fn keys_of(&self, name: &str) -> impl Iterator<Item = KeyHash> {
@@ -160,6 +173,7 @@ pub struct Settings {
     pub section: Option<Section>,
     pub share: Share,
     pub bounds: Bounds,
+    pub(super) people: People,
     pub max_wait: Option<Duration>,
     /// A hash of `requests_ended`. A new value ends the requests whose keys have been revoked.
     pub requests_ended: Option<u64>,
@@ -213,9 +227,10 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
 fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> {
     let stands_alone = |(range, _): &(Range<usize>, Section)| {
         let mut lines = text[range.clone()].trim_start_matches('\u{feff}').lines().map(str::trim);
-        lines
-            .find(|it| !it.is_empty() && !it.starts_with('#'))
-            .is_none_or(|it| it.starts_with("[tenants.") || it.contains(NEXT_TERMS))
+        lines.find(|it| !it.is_empty() && !it.starts_with('#')).is_none_or(|it| {
+            let is_inner = it.contains(EACH_PERSON) || it.contains(PEOPLE);
+            it.starts_with("[tenants.") && !is_inner || it.contains(NEXT_TERMS)
+        })
     };
     let may_split = sections.iter().all(stands_alone);
     let mut parts = Vec::<Range<usize>>::new();
@@ -311,7 +326,10 @@ impl Reader<'_> {
         });
         let mut hashes = Vec::with_capacity(keys.len());
         for key in keys {
-            let Key { hash, name, length } = Key::read(key)?;
+            let Key { hash, name, length, rule } = Key::read(key)?;
+            if let Some(rule) = rule {
+                listing.rules.entry(rule.issuer.clone()).or_default().push(rule);
+            }
             listing.key_names.extend(name.map(|name| (hash, name.into())));
             hashes.push(hash);
             listing.key_lengths.insert(length);
@@ -413,16 +431,13 @@ fn entry<'a, T>(
                     .ok_or_else(|| wrong("`max_wait_s` must be a number from 10 to 600"))?;
                 found.max_wait = Some(wait);
             }
-            name if let Some(measure) = Measure::ALL.iter().find(|it| it.setting() == name) => {
-                let limit = whole(value.get_ref())
-                    .filter(|&limit| limit > 0)
-                    .ok_or_else(|| wrong("a limit must be a whole number from 1 to 4294967295"))?;
-                found.bounds.limits.0[*measure as usize] = Some(limit);
-            }
+            EACH_PERSON => limits::read_personal(value, &mut found.bounds)?,
+            PEOPLE => found.people = limits::read_people(value)?,
+            name if limits::read(name, value, Holder::Tenant, &mut found.bounds)? => {}
             _ => {
-                let limits = Measure::ALL.map(Measure::setting).join(", ");
+                let limits = limits::names();
                 let problem = format!(
-                    "unknown setting; a tenant has keys, id, id_check, id_from, term, outgoing, requests_ended, models, weight, priority, max_wait_s, {limits}"
+                    "unknown setting; a tenant has keys, id, id_check, id_from, term, outgoing, requests_ended, models, weight, priority, max_wait_s, {EACH_PERSON}, {PEOPLE}, {limits}"
                 );
                 return Err(fault(setting, &problem));
             }
@@ -431,7 +446,7 @@ fn entry<'a, T>(
     Ok((Written { keys: keys.ok_or_else(missing)?, id, check, source }, found))
 }
 
-fn whole<T: TryFrom<i64>>(value: &DeValue<'_>) -> Option<T> {
+pub(super) fn whole<T: TryFrom<i64>>(value: &DeValue<'_>) -> Option<T> {
     let whole = value.as_integer()?;
     i64::from_str_radix(whole.as_str(), whole.radix()).ok()?.try_into().ok()
 }
@@ -466,6 +481,8 @@ mod tests {
         let (long, short) =
             (read(format!("\u{feff}# a = 1\n{many}")).unwrap(), read(entry(2999)).unwrap());
         assert!(long.keys.len() == 3000 && long.tenants["t2999"] == short.tenants["t2999"]);
+        let inner = |it| format!("{}[tenants.t{it}.each_person]\nopen_requests = 1\n", entry(it));
+        assert_eq!(read((0..3000).map(inner).collect()).unwrap().tenants.len(), 3000);
         for (before, after, problem) in [
             ("", "[tenants.t0]\nkeys = []", "line 9001: duplicate"),
             ("", "[tenants.t0.more]", "line 9001: duplicate"),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quillpath_core::Tenant;
-use quillpath_core::quota::Limits;
+use quillpath_core::quota::{Holder, Limits, Scope};
 use quillpath_core::wire::Bounds;
+use quillpath_core::{KeyHash, Tenant};
 use quillpath_routing::admission::Share;
 
 /// It is taken from the entry as the key is checked, and goes with the request. Nothing looks the
@@ -13,7 +13,11 @@ use quillpath_routing::admission::Share;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Grant {
     pub tenant: Tenant,
+    /// For a token, that of the rule which admits it.
+    pub key: Option<KeyHash>,
     pub key_name: Option<Arc<str>>,
+    /// A token's claim, or else the key's name.
+    pub person: Option<Arc<str>>,
     pub share: Share,
     /// The tenant's own `max_wait_s`.
     pub max_wait: Option<Duration>,
@@ -22,13 +26,19 @@ pub struct Grant {
 
 impl Grant {
     /// What every key gets at a router without a tenants file.
-    pub(super) fn unbounded(tenant: Tenant) -> Self {
+    pub(super) fn unbounded(tenant: Tenant, key: Option<KeyHash>) -> Self {
         let (share, bounds) = Default::default();
-        Self { tenant, key_name: None, share, max_wait: None, bounds }
+        Self { tenant, key, key_name: None, person: None, share, max_wait: None, bounds }
     }
 
-    /// `None` if the tenant has no limit at all.
-    pub fn limits(&self) -> Option<Limits> {
-        Some(self.bounds.limits).filter(|&limits| limits != Limits::default())
+    /// Each account whose limits a request must pass, in order.
+    pub fn accounts(&self) -> impl Iterator<Item = (Scope, Arc<str>, Limits)> {
+        self.bounds.limits().filter_map(|(scope, limits)| {
+            Some((scope, scope.account(&self.tenant, self.person.as_deref())?, limits))
+        })
+    }
+
+    pub fn has_limits(&self) -> bool {
+        self.bounds.limits().any(|(Scope(it, _), _)| it == Holder::Tenant || self.person.is_some())
     }
 }

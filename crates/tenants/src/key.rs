@@ -5,17 +5,21 @@ use toml::Spanned;
 use toml::de::DeValue;
 
 use crate::file::{Fault, fault, hash};
+use crate::oidc::Rule;
 use crate::{KEY_BYTES, KEY_PREFIX};
 
 /// The setting that has a key's hash in place of its text.
 pub const SHA256: &str = "sha256";
-const FORMS: &str = r#"expected { sha256 = "HASH" } or { key = "KEY", name = "NAME" }, with a name that hides the key"#;
+const MADE_BYTES: usize = KEY_PREFIX.len() + 2 * KEY_BYTES;
+const FORMS: &str = r#"expected { sha256 = "HASH" }, { issuer = "URL", audience = "NAME" }, or { key = "KEY", name = "NAME" } with a name that hides the key"#;
 
 pub(super) struct Key<'a> {
     pub hash: KeyHash,
     pub name: Option<&'a str>,
     /// That of its text. A hash is taken to be of a key that a command has made.
     pub length: usize,
+    /// It is no secret, but admits a provider's tokens.
+    pub rule: Option<Rule>,
 }
 
 impl<'a> Key<'a> {
@@ -23,6 +27,10 @@ impl<'a> Key<'a> {
         let Some(table) = item.get_ref().as_table() else { return Self::plain(item, None) };
         let name = table.get("name").map(|it| it.get_ref().as_str().filter(|it| !it.is_empty()));
         let name = name.map(|it| it.ok_or_else(|| fault(item, FORMS))).transpose()?;
+        if table.contains_key("issuer") {
+            let rule = Rule::read(item, table)?;
+            return Ok(Self { hash: rule.key, name, length: MADE_BYTES, rule: Some(rule) });
+        }
         let mut others = table.iter().filter(|it| it.0.get_ref() != "name");
         match (others.next().map(|(setting, value)| (&**setting.get_ref(), value)), others.next()) {
             (Some(("key", text)), None) if name.is_some() => Self::plain(text, name),
@@ -32,8 +40,8 @@ impl<'a> Key<'a> {
                 let hash = digits.get_ref().as_str().and_then(parse_hash);
                 // A script whose variable is unset would otherwise admit a request with a blank key.
                 let hash = hash.filter(|&it| it != self::hash(b""));
-                let length = KEY_PREFIX.len() + 2 * KEY_BYTES;
-                Ok(Self { hash: hash.ok_or_else(|| fault(digits, problem))?, name, length })
+                let hash = hash.ok_or_else(|| fault(digits, problem))?;
+                Ok(Self { hash, name, length: MADE_BYTES, rule: None })
             }
             _ => Err(fault(item, FORMS)),
         }
@@ -47,7 +55,7 @@ impl<'a> Key<'a> {
         if name.is_some_and(|name| name.contains(text)) {
             return Err(fault(value, FORMS));
         }
-        Ok(Self { hash: hash(text.as_bytes()), name, length: text.len() })
+        Ok(Self { hash: hash(text.as_bytes()), name, length: text.len(), rule: None })
     }
 }
 

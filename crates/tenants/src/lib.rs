@@ -7,6 +7,8 @@ pub mod file;
 mod grant;
 pub mod id_from;
 pub mod key;
+mod limits;
+mod oidc;
 mod presence;
 mod purging;
 mod reading;
@@ -30,6 +32,7 @@ use quillpath_node::ledger::SharedLedger;
 pub use self::file::MAX_WAITS;
 use self::file::{Listing, Settings, hash};
 pub use self::grant::Grant;
+use self::oidc::{Bearer, Tokens};
 pub use self::presence::ensure_one_name;
 use self::reading::{Freshness, Loss};
 use self::served::Served;
@@ -49,6 +52,7 @@ pub struct Tenants {
     /// What the file held at the start, until following it begins.
     first_contents: Mutex<Vec<u8>>,
     served: Served,
+    tokens: Tokens,
     /// The ids of the names whose open requests are within their [grace](absence).
     absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
@@ -67,6 +71,10 @@ pub enum Unserved {
     Barred,
     /// The router has lost its file, or has yet to read a valid one.
     Unknown,
+    /// This follows "the token".
+    BadToken(&'static str),
+    /// The token's signing key is unknown, and its provider cannot be asked.
+    NoProvider,
 }
 
 impl Tenants {
@@ -111,6 +119,7 @@ impl Tenants {
         listing: &Listing,
         (name, settings): (&Arc<str>, &Settings),
         key: Option<KeyHash>,
+        person: Option<Arc<str>>,
     ) -> Result<Grant, Unserved> {
         // One copy decides both, or a closed term could be given its successor's cache.
         let ledger = self.ledger.get();
@@ -125,13 +134,11 @@ impl Tenants {
         if ledger.bars(&tenant) || key.is_some_and(is_barred) {
             return Err(Unserved::Barred);
         }
-        Ok(Grant {
-            tenant,
-            key_name: key.and_then(|key| listing.key_names.get(&key).cloned()),
-            share: settings.share,
-            max_wait: settings.max_wait,
-            bounds: settings.bounds.clone(),
-        })
+        let key_name = key.and_then(|key| listing.key_names.get(&key).cloned());
+        let person = person.or_else(|| key_name.clone());
+        let bounds = settings.bounds_of(person.as_deref());
+        let Settings { share, max_wait, .. } = *settings;
+        Ok(Grant { tenant, key, key_name, person, share, max_wait, bounds })
     }
 
     /// The name that has `key`, even if its tenant has been removed.
@@ -143,34 +150,61 @@ impl Tenants {
         })
     }
 
-    /// What a request that bears `key` may do. Wait until the file is [`fresh`](Self::fresh) first.
+    /// What a request that bears `key`, or that token, may do.
+    pub async fn authenticate(&self, key: Option<&[u8]>) -> Result<Grant, Unserved> {
+        self.fresh(key).await;
+        let token = match (self.identify(key), key) {
+            (Err(Unserved::Unlisted), Some(token)) => token,
+            (outcome, _) => return outcome,
+        };
+        // Boxed, so that other requests carry no room for it.
+        let bearer = Box::pin(async {
+            let bearer = self.verify(token).await;
+            self.fresh(None).await;
+            bearer
+        });
+        let bearer = bearer.await?;
+        self.grant_to(&self.file.as_ref().ok_or(Unserved::Unlisted)?.1.read(), bearer)
+    }
+
+    fn grant_to(&self, listing: &Listing, bearer: Bearer) -> Result<Grant, Unserved> {
+        let entry = listing.entry(&bearer.rule).ok_or(Unserved::Unlisted)?;
+        self.grant(listing, entry, Some(bearer.rule), Some(bearer.person))
+    }
+
+    /// The same by the file as it was last read, and the tokens that have been verified.
     pub fn identify(&self, key: Option<&[u8]>) -> Result<Grant, Unserved> {
         let Some((_, listing)) = &self.file else {
             let name = self.name_of(key).ok_or(Unserved::Unlisted)?;
-            return Ok(Grant::unbounded(self.ledger.get().keyless(name)));
+            return Ok(Grant::unbounded(self.ledger.get().keyless(name), key.map(hash)));
         };
         if self.lacks_file() {
             return Err(Unserved::Unknown);
         }
-        let (key, listing) = (key.map(hash), listing.read());
-        let entry = key.and_then(|key| listing.entry(&key)).ok_or(Unserved::Unlisted)?;
-        self.grant(&listing, entry, key)
+        let (key, listing) = (hash(key.ok_or(Unserved::Unlisted)?), listing.read());
+        match listing.entry(&key) {
+            Some(entry) => self.grant(&listing, entry, Some(key), None),
+            None => self.grant_to(&listing, self.tokens.known(&key).ok_or(Unserved::Unlisted)?),
+        }
     }
 
     /// The same for another cell's request. `None` unless the entry of its tenant's name is the same
     /// customer's here: where a file lags, the name may be a predecessor's or a successor's.
-    pub fn recognise(&self, Forwarded { tenant, key, bounds, .. }: &Forwarded) -> Option<Grant> {
+    pub fn recognise(&self, request: &Forwarded) -> Option<Grant> {
+        let Forwarded { tenant, key, bounds, person, .. } = request;
         let (name, mut has_key) = (tenant.as_str(), false);
         let mut own = match &self.file {
             _ if self.lacks_file() => return None,
             Some((_, listing)) => {
                 let listing = listing.read();
                 has_key = key.and_then(|key| listing.entry(&key)).is_some_and(|it| **it.0 == *name);
-                self.grant(&listing, listing.tenants.get_key_value(name)?, *key).ok()?
+                self.grant(&listing, listing.tenants.get_key_value(name)?, *key, person.clone())
+                    .ok()?
             }
-            None => Grant::unbounded(self.ledger.get().keyless(name.into())),
+            None => Grant::unbounded(self.ledger.get().keyless(name.into()), *key),
         };
         own.bounds.narrow(bounds);
+        own.person = own.person.or_else(|| person.clone());
         (has_key || own.tenant.has_id_of(tenant)).then(|| Grant { tenant: tenant.clone(), ..own })
     }
 
@@ -191,7 +225,7 @@ impl Tenants {
         let Some((_, listing)) = &self.file else { return false };
         let listing = listing.read();
         let mut entries = listing.keys_of(name).filter_map(|key| Some((key, listing.entry(&key)?)));
-        entries.any(|(key, entry)| self.grant(&listing, entry, Some(key)).is_ok())
+        entries.any(|(key, entry)| self.grant(&listing, entry, Some(key), None).is_ok())
     }
 
     /// Those of the names in the file, if there is one and it has been valid.

@@ -179,7 +179,10 @@ impl Tenants {
         if let Some(fault) = &listing.read().fault {
             error!("no key is served until this is mended: {fault}");
         }
-        self.reload(path, listing).await
+        tokio::select! {
+            never = self.reload(path, listing) => never,
+            never = self.tokens.follow(listing) => never,
+        }
     }
 
     /// Whether the router has been without its file for so long that it serves no key.
@@ -230,6 +233,7 @@ impl Tenants {
                     ended = std::mem::take(&mut edit.ended);
                     self.note_absent(&listing.read(), &edit);
                     let gone = replace(listing, edit);
+                    self.tokens.forget();
                     self.end_revoked(listing, &ended);
                     let listed = listing.read();
                     absences.edit(gone, |name| listed.tenants.contains_key(name), watched);

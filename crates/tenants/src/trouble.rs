@@ -33,6 +33,7 @@ impl Tenants {
         } else {
             listing.notice()
         };
+        let notice = self.tokens.outages().into_iter().chain(notice).reduce(|a, b| a + " " + &b);
         let loss = self.loss.read();
         let loss = loss.as_ref().filter(|it| it.since.elapsed() >= BRIEF_LOSS);
         let loss = loss

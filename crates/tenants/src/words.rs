@@ -11,12 +11,13 @@ use toml::de::DeValue;
 
 use super::file::{Listing, hash};
 use super::key::parse_hash;
+use super::oidc::Rule;
 
 /// People comment keys out as in other languages too, which is why the file is not valid.
 const COMMENTS: [(&str, &str); 5] =
     [("#", "\n"), ("//", "\n"), (";", "\n"), ("/*", "*/"), ("<!--", "-->")];
 
-/// The keys of `listing` that `bytes` lack, outside their comments.
+/// The keys of `listing` that `bytes` lack, outside their comments. A rule for tokens needs all its words.
 pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
     // Keys are ASCII, so this finds them in UTF-16 too.
     let plain = |&byte: &u8| match byte {
@@ -26,6 +27,7 @@ pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
     };
     let text = String::from_iter(bytes.iter().filter(|&&byte| byte != 0).map(plain));
     let (mut missing, mut rest) = (HashSet::<_>::from_iter(listing.keys.keys().copied()), &*text);
+    let mut unseen = HashSet::<_>::from_iter(listing.rules().flat_map(Rule::words));
     let mut unclosed = HashSet::<&str>::new();
     while !rest.is_empty() {
         if let Some((_, closing)) = COMMENTS.iter().find(|it| rest.starts_with(it.0)) {
@@ -37,9 +39,12 @@ pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
             let (word, length) = string(rest).unwrap_or_else(|| bare_word(rest));
             missing.remove(&hash(word.as_bytes()));
             parse_hash(&word).map(|it| missing.remove(&it));
+            unseen.remove(&*word);
             rest = &rest[length..];
         }
     }
+    let whole = listing.rules().filter(|rule| rule.words().all(|it| !unseen.contains(it)));
+    whole.for_each(|rule| _ = missing.remove(&rule.key));
     missing
 }
 

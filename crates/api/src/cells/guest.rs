@@ -5,15 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use quillpath_cells::Cells;
+use quillpath_core::Time;
 use quillpath_core::names::{Names, Served};
 use quillpath_core::wire::{Forwarded, HomeKey, Incarnation, Itinerary, Progress};
-use quillpath_core::{KeyHash, Time};
 use quillpath_node::clock;
 use tokio::sync::Notify;
 
 pub struct Visit {
     cells: Arc<Cells>,
-    pub(crate) key: Option<KeyHash>,
     pub home_key: HomeKey,
     /// The name that the first router took the request to mean.
     pub(crate) model: Option<Arc<str>>,
@@ -39,11 +38,10 @@ impl Visit {
         request: &Forwarded,
         is_cut_off: Arc<AtomicBool>,
     ) -> Arc<Self> {
-        let &Forwarded { key, home_key, is_accepted, cached_tokens, age, .. } = request;
+        let &Forwarded { home_key, is_accepted, cached_tokens, age, .. } = request;
         let noted = Noted { progress: Progress::default(), waiting_since: clock::now() - age };
         Arc::new(Self {
             cells: cells.clone(),
-            key,
             home_key,
             model: request.model.clone(),
             is_accepted,

@@ -173,6 +173,7 @@ impl<B: Backend> Journey<B> {
             past: self.past.clone(),
             cached_tokens: self.cached_tokens.filter(|_| is_accepted),
             is_question: false,
+            person: self.grant.person.clone(),
         };
         self.heartbeat = None;
         self.shortcut = self.head.outlet.clone().filter(|_| self.is_here()).map(Shortcut::to);

@@ -27,6 +27,7 @@ pub(super) struct Entry {
     trace_id: Option<String>,
     pub tenant: String,
     key: Option<Arc<str>>,
+    person: Option<Arc<str>>,
     pub user: Option<String>,
     /// Clients put their users' ids in a session's name, so only its digest is written.
     #[serde(skip)]
@@ -90,6 +91,7 @@ impl Metering {
             trace_id: trace.id().or_else(|| head.trace_id().map(String::from)),
             tenant: grant.tenant.to_string(),
             key: grant.key_name.clone(),
+            person: grant.person.clone(),
             endpoint,
             session_name: head.session.clone(),
             trace: Some(trace),
@@ -150,6 +152,6 @@ impl Entry {
 
     /// The name that its key had was the other tenant's to give.
     pub fn pass_to(&mut self, tenant: &Tenant) {
-        (self.tenant, self.key) = (tenant.to_string(), None);
+        (self.tenant, self.key, self.person) = (tenant.to_string(), None, None);
     }
 }

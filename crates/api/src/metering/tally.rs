@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use hyper::Response;
 use quillpath_core::ledger::Sense;
 use quillpath_core::names;
@@ -31,8 +32,6 @@ use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start
 use quillpath_directory::quota::Permit;
 use quillpath_node::clock;
 
-/// How far an answer may outrun its estimate before the arbiter is told.
-const UNCHARGED_TOKENS: i64 = 256;
 /// How long an answer's end waits for the last count of a worker that the request has left.
 const REPORT_TIME: Duration = Duration::from_millis(100);
 /// Tokens that are counted within this time may reach the client together.
@@ -72,7 +71,7 @@ pub struct Tally {
     /// These are held here because a tally lasts exactly as long as its request.
     pub room: Option<Reservation>,
     pub watch: Option<Watch>,
-    pub permit: Option<Permit>,
+    pub permits: Vec<Permit>,
     pub batch: Option<DoubtfulBatch>,
 }
 
@@ -109,7 +108,7 @@ impl Tally {
             entry: entry.map(Box::new),
             room: None,
             watch: None,
-            permit: None,
+            permits: Vec::new(),
             batch: None,
         }
     }
@@ -199,8 +198,13 @@ impl Tally {
         }
     }
 
+    /// One account has no room for it, so the others are charged nothing.
+    pub fn withdraw(&mut self) {
+        self.permits.drain(..).for_each(|mut permit| permit.refund());
+    }
+
     fn charge_prompt(&mut self) {
-        if let Some(permit) = &mut self.permit {
+        for permit in &mut self.permits {
             permit.charge(Measure::ComputedTokens, self.prompt.sources.computed.into());
         }
     }
@@ -233,15 +237,14 @@ impl Tally {
     pub fn count_output(&mut self, tokens: u32) {
         let is_more = std::mem::replace(&mut self.output_tokens, tokens) < tokens;
         self.pass.visit.iter().for_each(|it| it.output_tokens.store(tokens, Relaxed));
-        let Some(permit) = &mut self.permit else { return };
+        if self.permits.is_empty() {
+            return;
+        }
         let now = clock::now();
         if is_more && now - self.bursts[1] >= BURST {
             self.bursts = [self.bursts[1], now];
         }
-        permit.note_output(tokens);
-        if i64::from(tokens) >= permit.charged(Measure::OutputTokens) + UNCHARGED_TOKENS {
-            permit.charge(Measure::OutputTokens, tokens.into());
-        }
+        self.permits.iter_mut().for_each(|permit| permit.note_output(tokens));
     }
 
     /// The same for a resumed stream that has repeated its start.
@@ -277,8 +280,8 @@ impl Tally {
     async fn make_room(&mut self) {
         self.close_permit();
         let since = self.waiting_since();
-        if let Some(permit) = &mut self.permit {
-            permit.announce_room(since).await;
+        if !self.permits.is_empty() {
+            join_all(self.permits.iter_mut().map(|permit| permit.announce_room(since))).await;
         }
     }
 
@@ -292,17 +295,19 @@ impl Tally {
 
     fn close_permit(&mut self) {
         let was_refused = self.forget_if_refused();
-        let (Some(permit), Some((meter, _))) = (&mut self.permit, &self.meter) else { return };
-        permit.close();
-        permit.charge(Measure::Requests, (!was_refused && !self.was_admitted).into());
+        let Some((meter, _)) = &self.meter else { return };
         // Nobody knows how far an engine had got with a whole answer, so its estimate stands.
         let is_unseen =
             self.job.as_ref().is_some_and(|job| job.model.is_engine() && !job.shows_first_token);
-        if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
-            permit.charge(Measure::OutputTokens, self.output_tokens.into());
-        }
-        if meter.is_settled() && !self.prompt.needs_engine(meter) {
-            permit.charge(Measure::ComputedTokens, self.prompt.total(meter).computed.into());
+        for permit in &mut self.permits {
+            permit.close();
+            permit.charge(Measure::Requests, (!was_refused && !self.was_admitted).into());
+            if !(is_unseen && self.outcome == Outcome::Cancelled && self.output_tokens == 0) {
+                permit.charge(Measure::OutputTokens, self.output_tokens.into());
+            }
+            if meter.is_settled() && !self.prompt.needs_engine(meter) {
+                permit.charge(Measure::ComputedTokens, self.prompt.total(meter).computed.into());
+            }
         }
     }
 
@@ -424,11 +429,11 @@ impl Drop for Tally {
 
         self.close_permit();
         let Some((meter, _unsettled)) = self.meter.take() else { return };
-        let mut permit = self.permit.take();
+        let mut permits = std::mem::take(&mut self.permits);
         let line = self.finished_entry().map(|entry| (entry, self.metering.clone()));
         let mut prompt = std::mem::take(&mut self.prompt);
         let settle = move |prompt_tokens: TokenSources| {
-            if let Some(permit) = &mut permit {
+            for permit in &mut permits {
                 permit.charge(Measure::ComputedTokens, prompt_tokens.computed.into());
             }
             if let Some((entry, metering)) = line {

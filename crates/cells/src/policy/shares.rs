@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::quota::{Arbiter, Limits, Measure, Replica, Used};
+use quillpath_core::quota::{Arbiter, Limits, Measure, Replica, Scope, Used};
 use quillpath_core::wire::{CellUsage, Incarnation};
 
 /// A count that has not changed is told again this often.
@@ -51,7 +51,10 @@ struct Heard {
 }
 
 fn dated(minutes: &mut HashMap<Arc<str>, Arbiter>, now: Time, cell: &str, tenant: &str) -> Used {
-    let used = minutes.get_mut(cell).map(|it| it.used(now, tenant)).unwrap_or_default();
+    counts(minutes.get_mut(cell).map(|it| it.used(now, tenant)).unwrap_or_default())
+}
+
+fn counts(used: [i64; 4]) -> Used {
     used.map(|it| it.clamp(0, u32::MAX.into()) as u32)
 }
 
@@ -123,15 +126,21 @@ impl Shares {
     /// What the other cells have used. Of one cell's routers, the one that says most is believed.
     pub fn elsewhere(&mut self, now: Time, tenant: &str) -> Used {
         let heard = self.tenants.get(tenant).map_or(&[][..], |it| &it.heard);
+        // A day's usage outlasts the counts of it.
+        let silent = self.minutes.iter_mut().filter(|it| heard.iter().all(|own| own.cell != *it.0));
+        let silent = silent.map(|it| counts(it.1.used(now, tenant)));
+        let silent = silent.fold(Used::default(), |a, b| each(a, b, u32::saturating_add));
         let cells = heard.chunk_by(|a, b| a.cell == b.cell).map(|routers| {
             let left = dated(&mut self.minutes, now, &routers[0].cell, tenant);
             let current = |&Heard { at, mut used, dated, .. }: &Heard| {
                 used[Measure::OpenRequests as usize] *= u32::from(now - at < STALE);
-                each(used, each(dated, left, u32::saturating_sub), u32::saturating_sub)
+                let used = each(used, each(dated, left, u32::saturating_sub), u32::saturating_sub);
+                // A later count may have been lost while its link was silent.
+                if now - at < STALE { used } else { each(used, left, u32::max) }
             };
             routers.iter().map(current).fold(Used::default(), |a, b| each(a, b, u32::max))
         });
-        cells.fold(Used::default(), |a, b| each(a, b, u32::saturating_add))
+        cells.fold(silent, |a, b| each(a, b, u32::saturating_add))
     }
 
     /// Whether this cell, one of so many `cells`, may bring its count to `own` without asking.
@@ -160,7 +169,10 @@ impl Shares {
         self.minutes.values_mut().for_each(|it| it.sweep(now));
         self.tenants.retain(|tenant, account| {
             let (used, told) = (own.remove(tenant).unwrap_or_default(), account.last_told());
-            if used != told || used != Used::default() && now - account.told_at >= REFRESH {
+            // People are many and days are long, so those counts are mostly told only as they change.
+            let is_repeated = used[Measure::OpenRequests as usize] > 0
+                || used != Used::default() && Scope::of(tenant) == Scope::TENANTS_MINUTE;
+            if used != told || is_repeated && now - account.told_at >= REFRESH {
                 due.push(tenant.clone());
             }
             account.heard.retain(|it| now - it.at < WINDOW);

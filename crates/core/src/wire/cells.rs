@@ -12,7 +12,7 @@ use super::{EarlierTries, Incarnation, Member};
 use crate::ledger::{Ledger, Outline, TokenizerId};
 use crate::model::Definition;
 use crate::names::Lineup;
-use crate::quota::{Limits, Replica, Used};
+use crate::quota::{Limits, Replica, Scope, Used};
 use crate::{KeyHash, Tenant, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +183,8 @@ pub struct Forwarded {
     pub past: Itinerary,
     /// It is not to be answered. The reply is [`ReplyPart::Lacks`].
     pub is_question: bool,
+    #[serde(default)]
+    pub person: Option<Arc<str>>,
 }
 
 /// What has become of a request at the routers that were asked before.
@@ -226,16 +228,39 @@ pub struct Progress {
 /// What a tenant is kept to.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bounds {
-    pub limits: Limits,
+    /// The tenant's, by the minute.
+    limits: Limits,
     /// A model must be on each of these lists, which may know it by different names.
     pub models: Vec<Arc<[String]>>,
+    /// In order.
+    #[serde(default)]
+    other_limits: Vec<(Scope, Limits)>,
 }
 
 impl Bounds {
+    /// Those that are set, in order.
+    pub fn limits(&self) -> impl Iterator<Item = (Scope, Limits)> {
+        let last = (Scope::TENANTS_MINUTE, self.limits);
+        self.other_limits.iter().copied().chain([last]).filter(|it| it.1 != Limits::default())
+    }
+
+    pub fn limits_mut(&mut self, scope: Scope) -> &mut Limits {
+        if scope == Scope::TENANTS_MINUTE {
+            return &mut self.limits;
+        }
+        let at = self.other_limits.binary_search_by_key(&scope, |it| it.0).unwrap_or_else(|at| {
+            self.other_limits.insert(at, (scope, Limits::default()));
+            at
+        });
+        &mut self.other_limits[at].1
+    }
+
     /// Keeps the tenant to `other` as well.
     pub fn narrow(&mut self, other: &Self) {
-        for (own, other) in self.limits.0.iter_mut().zip(other.limits.0) {
-            *own = own.iter().copied().chain(other).min();
+        for (scope, limits) in other.limits() {
+            for (own, other) in self.limits_mut(scope).0.iter_mut().zip(limits.0) {
+                *own = own.iter().copied().chain(other).min();
+            }
         }
         self.models.extend_from_slice(&other.models);
         self.models.dedup();

@@ -10,17 +10,18 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use quillpath_core::DEADLINE;
+use quillpath_core::Time;
 use quillpath_core::quota::{
-    Amounts, Arbiter, Call, Change, Limits, Measure, RequestId, Second, Used, Verdict, Version,
-    rank,
+    Amounts, Arbiter, Call, Change, Limits, Measure, Period, RequestId, Scope, Second, Used,
+    Verdict, Version, rank,
 };
 use quillpath_core::wire::{Incarnation, ToRouter};
-use quillpath_core::{Tenant, Time};
 use quillpath_routing::MOST_AGEING;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use self::unsent::{Progress, Unsent};
+use quillpath_node::ledger::unix_time;
 use quillpath_node::link::Sender;
 use quillpath_node::{clock, mint};
 
@@ -36,7 +37,7 @@ const STANDSTILL: Duration = Duration::from_millis(500);
 /// A router that has had no verdict for this long gives its own.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// All of one request's waits end after this long, which leaves a worker time to answer.
-const DECISION_TIME: Duration = Duration::from_secs(7);
+pub const DECISION_TIME: Duration = Duration::from_secs(7);
 /// How often it looks whether an arbiter has been informed, or has fallen silent.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a router waits to be informed by the others, some of which may be dead.
@@ -45,6 +46,8 @@ const INFORMING_TIME: Duration = Duration::from_secs(3);
 const FAR_INFORMING_TIME: Duration = Duration::from_secs(6);
 /// After standing still for this long, its list of routers may have lapsed.
 const LONG_SLEEP: Duration = Duration::from_secs(10);
+/// How far an answer may outrun its estimate before the arbiter is told.
+const UNCHARGED_TOKENS: i64 = 256;
 
 pub struct Quotas {
     state: Mutex<State>,
@@ -124,6 +127,10 @@ pub struct Permit {
     progress: Option<Progress>,
 }
 
+fn second_now(account: &str) -> Second {
+    Scope::of(account).1.second(clock::now(), unix_time())
+}
+
 impl Quotas {
     pub fn new() -> Arc<Self> {
         let (arbiter, callers, peers, ungreeted, waiting, receipts) = Default::default();
@@ -151,11 +158,11 @@ impl Quotas {
     /// Gives nothing if this router has stood still so often that it cannot be informed in time.
     pub async fn ask(
         self: &Arc<Self>,
-        tenant: &Tenant,
+        account: &Arc<str>,
         limits: Limits,
         estimate: Amounts,
     ) -> Option<Decision> {
-        self.ask_beside(tenant, limits, estimate, Used::default()).await
+        self.ask_beside(account, limits, estimate, Used::default()).await
     }
 
     /// Every account that has lately used something.
@@ -178,12 +185,12 @@ impl Quotas {
     /// As [`ask`](Self::ask), for a tenant that has used so much in other cells.
     pub async fn ask_beside(
         self: &Arc<Self>,
-        tenant: &Tenant,
+        account: &Arc<str>,
         limits: Limits,
         estimate: Amounts,
         elsewhere: Used,
     ) -> Option<Decision> {
-        let tenant = tenant.account();
+        let tenant = account.clone();
         let (began, mut first_asked) = (clock::now(), None);
         let deadline = began + DECISION_TIME;
         // What is used during a later short stall is concurrent with this request. To wait for that
@@ -200,7 +207,7 @@ impl Quotas {
             let (answer, mut answered) = oneshot::channel();
             let link = {
                 let mut state = self.state.lock();
-                let (id, second) = (RequestId(state.next_id()), Second::of(clock::now()));
+                let (id, second) = (RequestId(state.next_id()), second_now(&tenant));
                 let call =
                     Call::Ask { tenant: tenant.clone(), limits, id, second, estimate, elsewhere };
                 let Some(link) = state.arbiter_of(&tenant).filter(|_| clock::now() < until) else {
@@ -226,12 +233,16 @@ impl Quotas {
 
     /// A refusal that holds for any request of the tenant, however small. The arbiter is asked only
     /// if this router's own copy of the counts has no room.
-    pub async fn refuses_all(self: &Arc<Self>, tenant: &Tenant, limits: Limits) -> Option<Verdict> {
+    pub async fn refuses_all(
+        self: &Arc<Self>,
+        account: &Arc<str>,
+        limits: Limits,
+    ) -> Option<Verdict> {
         const LEAST: Amounts = [1, 0, 0];
-        let (account, elsewhere) = (tenant.account(), Used::default());
-        self.state.lock().arbiter.judge(clock::now(), &account, limits, LEAST, elsewhere).refusal?;
+        let elsewhere = Used::default();
+        self.state.lock().arbiter.judge(clock::now(), account, limits, LEAST, elsewhere).refusal?;
         // Boxed, so that other requests carry no room for it.
-        let (verdict, permit) = Box::pin(self.ask(tenant, limits, LEAST)).await?;
+        let (verdict, permit) = Box::pin(self.ask(account, limits, LEAST)).await?;
         permit.into_iter().for_each(|mut unwanted| unwanted.refund());
         verdict.refusal.and(Some(verdict))
     }
@@ -271,8 +282,8 @@ impl Quotas {
         let permit = verdict.refusal.is_none().then(|| {
             state.change(&tenant, Change::Open(id, second, charged));
             let at = Measure::OutputTokens as usize;
-            let progress =
-                limits.0[at].map(|_| state.unsent.open(id, tenant.clone(), second, charged[at]));
+            let progress = (limits.0[at].is_some() && Scope::of(&tenant).1 == Period::Minute)
+                .then(|| state.unsent.open(id, tenant.clone(), second, charged[at]));
             let (quotas, id) = (self.clone(), Some(id));
             Permit { quotas, tenant, limits, has_made_room: false, id, second, charged, progress }
         });
@@ -375,13 +386,16 @@ impl State {
 }
 
 impl Permit {
-    pub fn charged(&self, measure: Measure) -> i64 {
+    fn charged(&self, measure: Measure) -> i64 {
         self.charged[measure as usize]
     }
 
     /// The answer has had so many tokens in all.
-    pub fn note_output(&self, tokens: u32) {
+    pub fn note_output(&mut self, tokens: u32) {
         self.progress.iter().for_each(|it| it.set(tokens));
+        if i64::from(tokens) >= self.charged(Measure::OutputTokens) + UNCHARGED_TOKENS {
+            self.charge(Measure::OutputTokens, tokens.into());
+        }
     }
 
     /// Stops moving its estimate for output, and brings what is to be refunded back to the request's
@@ -405,7 +419,7 @@ impl Permit {
             self.settle_output(-amounts[at]);
         }
         // A refund expires with the estimate that it corrects.
-        let second = if amounts[at] < 0 { self.second } else { Second::of(clock::now()) };
+        let second = if amounts[at] < 0 { self.second } else { second_now(&self.tenant) };
         self.has_made_room |= amounts[at] < 0 && self.limits.0[at].is_some();
         if amounts[at] != 0 {
             self.quotas.state.lock().change(&self.tenant, Change::Add(second, amounts));

@@ -1,4 +1,4 @@
-//! Keeps the last minute's usage on disk, for when no other router has it.
+//! Keeps the usage that still counts on disk, for when no other router has it.
 
 use std::path::Path;
 use std::time::Duration;
@@ -69,18 +69,19 @@ impl Quotas {
             sleep(LAST_WRITE_TIME).await;
         };
         let saving = async {
-            let mut is_failing = false;
+            let (mut is_failing, mut saved_mark) = (false, 0);
             loop {
                 let (is_last, began) = (ended.is_cancelled(), Instant::now());
-                let replicas = self.state.lock().arbiter.replicas(clock::now());
-                // What the file has expires by itself.
-                if !replicas.is_empty() {
+                let mark = self.state.lock().arbiter.mark();
+                // What the file has expires by itself, and a day's usage is there all night.
+                if mark != 0 && (mark != saved_mark || is_failing || is_last) {
+                    let replicas = self.state.lock().arbiter.replicas(clock::now());
                     let saved = Saved { unix_time: unix_time(), boot: boot(), replicas };
                     let outcome = file.save_in_background(saved).await;
                     if let (Err(error), false) = (&outcome, is_failing) {
                         tracing::error!("a restart may forget tenants' usage: {error:#}");
                     }
-                    is_failing = outcome.is_err();
+                    (is_failing, saved_mark) = (outcome.is_err(), mark);
                 }
                 if is_last {
                     break;

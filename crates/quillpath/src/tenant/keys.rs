@@ -107,9 +107,11 @@ pub fn revoke(Revocation { tenant, key, end_requests }: &Revocation) -> Result<(
 pub fn rotate(rotation: &Rotation) -> Result<()> {
     let Rotation { tenant, only, keep_old, drop_old, key_name, end_requests } = rotation;
     let ring = Ring::open(tenant)?;
+    let is_secret = |key: &KeyHash| !ring.file.listing.is_rule(key);
+    let secrets = Vec::from_iter(ring.keys.iter().copied().filter(is_secret));
     let chosen = match (only, key_name) {
         (Some(only), _) => ring.chosen_by(only)?,
-        (None, Some(key_name)) if ring.names_of(&ring.keys).len() > 1 || *keep_old => {
+        (None, Some(key_name)) if ring.names_of(&secrets).len() > 1 || *keep_old => {
             ensure!(
                 *keep_old,
                 "{:?} has keys of several names. Say which to replace with --only, or leave out \
@@ -118,8 +120,9 @@ pub fn rotate(rotation: &Rotation) -> Result<()> {
             );
             ring.called(key_name)
         }
-        (None, _) => ring.keys.clone(),
+        (None, _) => secrets.clone(),
     };
+    ensure!(chosen.iter().all(is_secret), "that name is a provider's, which has no key to rotate");
     let mut change = Change { ends_requests: *end_requests, ..Change::default() };
     if *drop_old {
         change.revoked = ring.read(|entry| entry.outgoing())?;
@@ -132,7 +135,7 @@ pub fn rotate(rotation: &Rotation) -> Result<()> {
             ring.name
         );
     } else {
-        if chosen.is_empty() && !ring.keys.is_empty() {
+        if chosen.is_empty() && !secrets.is_empty() {
             remark!("No key has that name, so this adds one. To replace a key, name it to --only.");
         }
         let names = ring.names_of(&chosen);
