@@ -1,14 +1,14 @@
 //! When the threads that work on reports run, and when they stand aside.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-
 /// Urgent reports wait out two naps, so they are no longer than this.
-const LONGEST_NAP: Duration = Duration::from_millis(3);
-/// The nap grows by this for every 240 nodes.
-const NAP_STEP: Duration = Duration::from_micros(333);
+const NAP: Duration = Duration::from_millis(3);
+/// Fewer nodes than the first seldom send two reports in one nap. The reports of fewer than the second
+/// make no bursts worth interrupting.
+const FEWEST_NODES: [usize; 2] = [24, 240];
 /// The least work between two offers of the processor.
 const SHORTEST_TURN: Duration = Duration::from_micros(40);
 /// A thread that has not run out of work for this long is behind.
@@ -21,7 +21,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(30);
 thread_local! {
     /// When this thread last woke from a nap.
     static LAST_ROUND: Cell<Instant> = Cell::new(Instant::now());
-    /// `None` in a small fleet, whose reports make no bursts worth interrupting.
+    /// `None` in a small fleet.
     static NEXT_OFFER: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -30,31 +30,35 @@ thread_local! {
 /// Waking a thread costs several times what a report does, and 2,400 nodes send 12,000 reports a
 /// second. So a thread that runs out of them naps, and then takes all that have arrived.
 #[derive(Default)]
-pub struct Pace(Mutex<Duration>);
+pub struct Pace {
+    nodes: AtomicUsize,
+}
 
 impl Pace {
     /// A small fleet's reports are taken at once.
     pub fn suit(&self, nodes: usize) {
-        *self.0.lock() = LONGEST_NAP.min(NAP_STEP * (nodes / 240) as u32);
+        self.nodes.store(nodes, Relaxed);
     }
 
     /// For a thread that urgent reports pass through.
     pub fn nap(&self) {
-        self.nap_for(1);
+        self.nap_for(NAP);
     }
 
     /// For one that writes the index. Events have already waited far longer for their report.
     pub fn long_nap(&self) {
-        self.nap_for(4);
+        self.nap_for(8 * NAP);
     }
 
-    fn nap_for(&self, periods: u32) {
-        let period = *self.0.lock() * periods;
-        std::thread::sleep(period.saturating_sub(LAST_ROUND.get().elapsed()));
+    fn nap_for(&self, period: Duration) {
+        let [naps, offers] = FEWEST_NODES.map(|fewest| self.nodes.load(Relaxed) >= fewest);
+        if naps {
+            std::thread::sleep(period.saturating_sub(LAST_ROUND.get().elapsed()));
+        }
         let now = Instant::now();
         LAST_ROUND.set(now);
         let next = NEXT_OFFER.get().max(Some(now + SHORTEST_TURN));
-        NEXT_OFFER.set(next.filter(|_| !period.is_zero()));
+        NEXT_OFFER.set(next.filter(|_| offers));
     }
 }
 
