@@ -7,11 +7,11 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-const BEAT: Duration = Duration::from_millis(2);
+const BEAT: Duration = Duration::from_millis(4);
 /// With fewer batches in a beat, it would often wake for nothing.
-const FEWEST_BATCHES: u32 = 4;
+const FEWEST_BATCHES: u32 = 8;
 /// They are counted for so many beats.
-const COUNTED_BEATS: u32 = 50;
+const COUNTED_BEATS: u32 = 25;
 
 thread_local! {
     static RHYTHM: RefCell<Rhythm> = RefCell::new(Rhythm::new(Instant::now()));
@@ -62,8 +62,8 @@ mod tests {
             rhythm.nap(start + at)
         };
         assert_eq!(nap_after(COUNTED_BEATS, count), None);
-        assert_eq!(nap_after(5 * COUNTED_BEATS, 2 * count), Some(BEAT));
+        assert_eq!(nap_after(9 * COUNTED_BEATS, 2 * count), Some(BEAT));
         assert_eq!(nap_after(3, 2 * count + BEAT * 5 / 4), Some(BEAT * 3 / 4));
-        assert_eq!(nap_after(5 * COUNTED_BEATS, 4 * count), None);
+        assert_eq!(nap_after(9 * COUNTED_BEATS, 4 * count), None);
     }
 }
