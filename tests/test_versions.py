@@ -1,7 +1,9 @@
 """Which version of the weights answers a session."""
 
 import time
+from concurrent.futures import wait
 
+import pytest
 from cluster import eventually
 from fleet import ask, promise, status_of
 
@@ -34,16 +36,29 @@ def test_a_version_that_was_stopped_takes_nothing_from_the_next(nodes):
     promise(not moved, f"{len(moved)} of {len(before)}")
 
 
-def test_a_dead_versions_sessions_are_served_by_a_router_that_stalls_now_and_then(nodes):
+@pytest.mark.parametrize("seconds", [0.7, 3.5])
+def test_a_dead_versions_sessions_are_served_by_a_router_that_stalls_now_and_then(nodes, seconds):
     router = nodes.router()
     version(nodes, "old")
     version(nodes, "new", 100).kill()
     eventually(lambda: ask(router, [1] * 40).status == 200, "the session to be lent")
     with router.paused():
-        time.sleep(0.7)
+        time.sleep(seconds)
     time.sleep(1)
     answer = ask(router, [1] * 40)
     promise(answer.status == 200, answer)
+
+
+def test_so_they_are_if_it_stalls_just_as_that_version_dies(nodes, pool):
+    router = nodes.router()
+    old = version(nodes, "old")
+    version(nodes, "new", 100).kill()
+    answer = pool.submit(ask, router, [1] * 40)
+    while not answer.done():
+        with router.paused():
+            time.sleep(0.6)
+        wait([answer], 1.5)
+    assert answer.result().worker == old.name, answer.result()
 
 
 def test_a_reset_link_does_not_give_a_versions_sessions_other_weights(nodes, pool):

@@ -38,8 +38,9 @@ pub(super) const REDIAL_TICKS: u32 = 30;
 /// After the router's own absence, a version that it has yet to hear from keeps its sessions for so
 /// long. Linking takes a redial and several round trips, of up to 0.8 s each.
 pub(super) const LINKING_TICKS: u32 = 70;
-/// A longer gap between two ticks is a pause of the router.
-const PAUSE: Duration = Duration::from_millis(500);
+/// A longer gap between two ticks is an absence of the router. A shorter one costs it no link, so it
+/// cannot explain why a version is missing.
+const PAUSE: Duration = Duration::from_secs(3);
 /// Naming every worker of a sighting would make the ledger grow with adapters times engines, and
 /// change with each that starts. The lowest hashes are a sample on which routers agree.
 const WITNESSES: usize = 8;
