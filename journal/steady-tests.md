@@ -41,3 +41,26 @@ An older failure, of the hazard "a second tenant", did not repeat in 80 runs. By
 ## What a failure now says
 
 CI's output did not tell a stall from a bug. A failed test now lists the times at which its own process stood still. It is not run again, and still fails.
+
+## The whole suite under stalls
+
+| Run of the 2,300 short tests, 16 to 20 at once | Failed |
+|---|--:|
+| c23b8d98, with stalls of up to 0.6 s every 3 s | 5 |
+| With the fixes above, stalls of up to 1.3 s every 6 s, and a tenth of all syncs up to 1.5 s late | 16 |
+
+The unit tests of the six crates that use real time all passed twice, with stalls of up to 0.8 s every 2 s.
+
+| Found | Cause | Now |
+|---|---|---|
+| Three tests got 503 after 7 s, beside a sound version | A stall of 0.5 s counted as the router's absence. It then forgot that a version had just died, and awaited it for 7 s after each stall | Only a gap of 3 s counts, since a shorter one costs no link. A new test failed 4 of 4 times before. It and the three then passed 50 of 50 runs with stalls |
+| An alias answered for another cell's model | A cell is live with its first worker, and tells of the next up to 250 ms later | `World.ready` waits for them all |
+| A cell that only forwards had an outage | The test sent requests until one was answered, so most were refused | It sends one, once the other cell is live |
+| "Purged blocks are still on disk" | By reading, some had never been saved. Credit shows only a document's first chunk | The hazards wait for all of its files |
+
+**Left as they are.** We changed no limit, so these still fail if a stall meets them.
+
+- Tests of the ten seconds. A router adds its own stalls of over 0.4 s to a stream's deadline, so as to cut none. `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds` has the least slack, 0.35 s, and failed in every run.
+- A bridge that wakes from a stall of over a second gives a frozen engine its time afresh. A stream then ended after 14 s.
+- Tests with a bound of a second or less, such as the 0.3 s beside a large tenants file.
+- A purge syncs each of the engines' folders in turn. With the late syncs that took over ten seconds, and five tests' commands exited with 1.
