@@ -122,7 +122,11 @@ class Offloading:
     def on_new_request(self, request):
         context = Fields(is_finished=False)
         status = Fields(make_req_context=lambda: context, transfer_jobs=[], unstored={})
-        status.has_ended, status.tries = False, 0
+        status.has_ended, status.tries, status.offloading_context = False, 0, Fields()
+        # Its last chunk arrives only once a request has `resume`, like the end of a long prefill.
+        status.stalls = request.body.get("stall")
+        for other in self.status.values() if request.body.get("resume") else []:
+            other.stalls = False
         self.status[request.request_id] = status
 
     def needs(self, hashes, tokens, cached=0):
@@ -160,8 +164,10 @@ class Offloading:
             context = status.make_req_context()
             if status.unstored and (room := self.tier.prepare_write(status.unstored, context)):
                 job = {key: status.unstored[key] for key in room.keys_to_store}
-                status.unstored, status.transfer_jobs = {}, [job, None, None]
-            if status.transfer_jobs and (job := status.transfer_jobs.pop()):
+                last = dict([job.popitem()]) if job else {}
+                status.unstored, status.transfer_jobs = {}, [last, job, None]
+            is_stalled = status.stalls and len(status.transfer_jobs) == 1
+            if status.transfer_jobs and not is_stalled and (job := status.transfer_jobs.pop()):
                 for key, pages in job.items():
                     for place, page in zip(self.places(key), pages, strict=True):
                         place[:] = page
@@ -194,6 +200,7 @@ class Offloading:
 
 def modules(connector):
     base = {"LookupResult": LookupResult, "ReqContext": str, "make_offload_key": make_offload_key}
+    base["OffloadPolicy"] = enum.Enum("OffloadPolicy", "CHUNK_LEVEL REQUEST_LEVEL")
     offloading = {"OffloadingConnector": type("OffloadingConnector", (Offloading, connector), {})}
     factory = {"KVConnectorFactory": Fields(register_connector=lambda *_: None)}
     return {

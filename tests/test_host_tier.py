@@ -99,6 +99,17 @@ def test_a_block_whose_drafter_saw_an_image_stays_in_its_engine(start):
         assert (answer.cached, answer.text) == (1024, right(fleet, prompt, image=dog))
 
 
+def test_the_start_of_a_prompt_stays_in_the_host_tier_until_its_end_can_be_saved(start):
+    with start(PLAIN) as fleet:
+        (bridge,) = fleet.bridges.values()
+        ask(fleet.url, "engine-0", token_ids(TOKENS), stall=True)
+        for _ in range(6):
+            ask(fleet.direct[0], "small", token_ids(1024))
+        ask(fleet.direct[0], "small", [1], resume=True)
+        eventually(lambda: metric(bridge, "bridge_saved_blocks") == LOADED // 128, "the save")
+        await_free_rows(fleet.direct[0])
+
+
 def test_loads_that_exceed_the_host_tier_give_right_answers_and_free_it(start):
     with start(PLAIN, [*PLAIN, "--tokens=2048"]) as fleet, ThreadPoolExecutor() as pool:
         prompts = 2 * [saved(fleet) for _ in range(3)]

@@ -51,6 +51,19 @@ class Load(ABC):
     def end(self) -> None: ...
 
 
+class Hold:
+    """Keeps a request's blocks for its saves, in a cache where the request itself does not."""
+
+    def follow(self) -> None:
+        """Adds those that have just arrived."""
+
+    def gather(self, ends: list[int]) -> None:
+        """Adds all that are there, with the windows and states at these ends."""
+
+    def release(self) -> None:
+        pass
+
+
 class Cache(ABC):
     # A block's bytes also depend on so many tokens after it.
     lookahead = 0
@@ -76,9 +89,8 @@ class Cache(ABC):
         """Whether what the request has computed has arrived here."""
         return True
 
-    def keep(self, names: list[bytes], first: int, ends: list[int]) -> Callable[[], None]:
-        """Keeps what a save needs until the result is called, if the request does not."""
-        return lambda: None
+    def hold(self, names: list[bytes]) -> Hold:
+        return Hold()
 
     @abstractmethod
     def reserve(self, request: Any, names: list[bytes], hit: int, wanted: range) -> Load | None: ...

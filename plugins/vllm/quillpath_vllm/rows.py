@@ -5,7 +5,7 @@ been copied. A block's name is vLLM's hashes of its parts.
 """
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import takewhile
@@ -13,7 +13,7 @@ from typing import Any
 
 from vllm.v1.kv_offload.base import LookupResult, ReqContext, make_offload_key
 
-from .cache import Cache, Copy, Load
+from .cache import Cache, Copy, Hold, Load
 from .copier import Job, Pairs
 from .pages import Page
 from .staging import Description
@@ -61,15 +61,15 @@ class Rows(Cache):
         status = self.offloader._req_status.get(request.request_id)
         return not status or not (status.transfer_jobs or request.is_finished())
 
-    def keep(self, names: list[bytes], first: int, ends: list[int]) -> Callable[[], None]:
-        return partial(self.unpin, self.pin(self._needs(names, range(first, ends[-1]), ends)))
+    def hold(self, names: list[bytes]) -> Hold:
+        return RowHold(self, names, [])
 
     def reserve(self, request: Any, names: list[bytes], hit: int, wanted: range) -> Load:
         status = self.offloader._req_status[request.request_id]
         context = (
             status.req_context if hasattr(status, "req_context") else status.make_req_context()
         )
-        kept = self.pin(self._needs(names, range(hit, wanted.start), [hit]))
+        kept = self.pin(self.needs(names, range(hit, wanted.start), [hit]))
         return RowLoad(request, names, wanted, self, context, kept)
 
     def export(self, names: list[bytes], group: int, slots: list[int]) -> Copy | None:
@@ -92,6 +92,12 @@ class Rows(Cache):
     ) -> Pairs:
         places = (list(map(rows.get, self.keys(it, group))) for it in names)
         return list(zip(slots, places, strict=False))
+
+    def needs(self, names: list[bytes], blocks: range, ends: list[int]) -> list[bytes]:
+        """The keys of these blocks, and of the windows and states at these ends."""
+        sides = (side for end in ends for side in self._sides(names, end))
+        pages = [(0, names[blocks.start : blocks.stop]), *sides]
+        return [key for group, own in pages for name in own for key in self.keys(name, group)]
 
     def pin(self, keys: list[bytes]) -> list[bytes]:
         """Keeps those that it holds from eviction, and returns them."""
@@ -123,11 +129,6 @@ class Rows(Cache):
     def _is_ready(self, key: bytes) -> bool:
         return self.tier.lookup(key, NOBODY) is LookupResult.HIT
 
-    def _needs(self, names: list[bytes], blocks: range, ends: list[int]) -> list[bytes]:
-        sides = (side for end in ends for side in self._sides(names, end))
-        pages = [(0, names[blocks.start : blocks.stop]), *sides]
-        return [key for group, own in pages for name in own for key in self.keys(name, group)]
-
     def _leading(self, names: list[bytes], group: int) -> list[bytes]:
         return list(takewhile(lambda it: all(map(self._is_ready, self.keys(it, group))), names))
 
@@ -135,6 +136,29 @@ class Rows(Cache):
         for group, page in enumerate(self.pages):
             if page.reach:
                 yield group, names[max(0, end - page.reach) : end]
+
+
+@dataclass
+class RowHold(Hold):
+    cache: Rows
+    names: list[bytes]
+    kept: list[bytes]
+    # The blocks before this are kept, or have been saved.
+    start: int = 0
+
+    def follow(self) -> None:
+        blocks = range(self.start, self.cache.held_to(self.names, self.start))
+        self.kept += self.cache.pin(self.cache.needs(self.names, blocks, []))
+        self.start = blocks.stop
+
+    def gather(self, ends: list[int]) -> None:
+        self.follow()
+        rest = range(self.start, len(self.names))
+        self.kept += self.cache.pin(self.cache.needs(self.names, rest, ends))
+
+    def release(self) -> None:
+        self.cache.unpin(self.kept)
+        self.kept = []
 
 
 @dataclass

@@ -12,7 +12,7 @@ from dataclasses import asdict, dataclass, field
 from functools import partial
 from typing import Any
 
-from .cache import Cache, Copy, Load
+from .cache import Cache, Copy, Hold, Load
 from .copier import Job
 from .link import Link
 from .staging import Description
@@ -62,12 +62,7 @@ class Open:
     open_saves: int = 0
     asks: int = 0
     has_begun: bool = False
-    # For each open save, what frees the blocks that the cache keeps for it.
-    kept: list[Callable[[], None]] = field(default_factory=list)
-
-    def let_go(self) -> None:
-        while self.kept:
-            self.kept.pop()()
+    hold: Hold = field(default_factory=Hold)
 
 
 class Scheduler:
@@ -131,6 +126,8 @@ class Scheduler:
             return
         it.has_begun, self.prefilling[name] = True, it
         it.hit = (it.cached + from_host) // self.block_tokens
+        it.hold = self.cache.hold(it.names)
+        it.hold.gather([])
         held = min(it.own, it.hit) if it.reached else it.hit
         loaded = max(0, min(it.reached, it.hit) - held)
         self.link.send("began", request=name, held=held, loaded=loaded, hit=it.hit)
@@ -139,9 +136,12 @@ class Scheduler:
         """The jobs that start with this step, and the finished requests that it releases. vLLM
         already counts the blocks that the step `computes` as cached."""
         for name, it in list(self.prefilling.items()):
+            it.hold.follow()
             has_token = it.request.num_tokens > it.request.num_prompt_tokens
             if has_token and self.cache.has_received(it.request):
                 self._save(self.prefilling.pop(name))
+                if not it.open_saves:
+                    it.hold.release()
         self._poll()
         self.steps += 1
         released = [
@@ -150,7 +150,7 @@ class Scheduler:
             if not it.open_saves or (time.monotonic() > until and self.steps > last_step)
         ]
         for name in released:
-            self.holding.pop(name)[0].let_go()
+            self.holding.pop(name)[0].hold.release()
         jobs, self.next = (self.next, self.later) if computes else (self.next + self.later, [])
         self.later = []
         return jobs, released
@@ -180,6 +180,8 @@ class Scheduler:
         self.link.send("close", request=name)
         if it.open_saves:
             self.holding[name] = it, time.monotonic() + HOLD_S, self.steps + HOLD_STEPS
+        else:
+            it.hold.release()
         return name in self.holding
 
     def make_room(self) -> bool:
@@ -280,7 +282,7 @@ class Scheduler:
         fork = request.shared_prefix_boundary // self.block_tokens
         ends = [*self._ends(it, [fork] if it.to_save < fork < last else []), last]
         self.link.send("computed", request=request.request_id, ends=ends)
-        it.kept.append(self.cache.keep(it.names, it.to_save, ends))
+        it.hold.gather(ends)
         it.to_save, it.open_saves, self.open_saves = last, it.open_saves + 1, self.open_saves + 1
         self.saving_until = time.monotonic() + SAVE_PATIENCE_S
 
@@ -297,7 +299,7 @@ class Scheduler:
         for name in list(self.loads):
             self._end_load(name)
         for it in [*self.open.values(), *(it for it, _, _ in self.holding.values())]:
-            it.let_go()
+            it.hold.release()
         self.open, self.prefilling, self.unanswered = {}, {}, set()
         self.open_saves, self.is_bridge_silent = 0, False
 
@@ -322,7 +324,7 @@ class Scheduler:
                     if it := self.holding[name][0] if name in self.holding else self.open.get(name):
                         it.open_saves -= 1
                         if not it.open_saves:
-                            it.let_go()
+                            it.hold.release()
         for name, load in list(self.loads.items()):
             if load.expects_more and now - load.heard_at > PATIENCE_S:
                 self.is_bridge_silent, load.expects_more = True, False

@@ -12,6 +12,7 @@ from typing import Any
 import vllm
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading_connector import OffloadingConnector
+from vllm.v1.kv_offload.base import OffloadPolicy
 
 from . import layout
 from .callers import maker_of
@@ -153,6 +154,12 @@ class QuillpathTier(OffloadingConnector):  # type: ignore[misc]
         self.rows = Rows(offloader, pages, self.lookahead, found)
         self.copier = Copier(self.rows, beside=True)
         return found
+
+    def on_new_request(self, request: Any) -> None:
+        super().on_new_request(request)
+        # Otherwise blocks that hit on the device could be missing here, and so from the store.
+        status = self.connector_scheduler._req_status[request.request_id]
+        status.offloading_context.policy = OffloadPolicy.REQUEST_LEVEL
 
     def get_num_new_matched_tokens(self, request: Any, cached: int) -> tuple[int | None, bool]:
         self._collect()
