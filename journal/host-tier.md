@@ -62,6 +62,7 @@ On 0.32, latent attention missed the script's limit of a tenth of a wrong block'
 |---|---|---|
 | Trusted the host tier to keep a new prompt until its save | Beside three loading clients, two hazards' prompts never reached the store | A save pins its rows, for as long as the connector holds a request. The fake also lacked vLLM's retries when the tier is full, and both were changed at once |
 | Pinned them only from the save on | Live, the purge's new prompt was still not saved. Its first rows can be evicted while its last are computed, which a test then showed | Rows are pinned as they arrive, and vLLM is asked to store blocks that hit on the device too |
+| Freed a load's rows when it ended, and cut a load that found no room | With four clients on a tier of 2.4 prompts, about one run in 40 missed a stored prompt. We first blamed the cut, and let loads wait 2 s for room and ask again, which was not enough. A trace showed other loads evicting it twice before its turn | Its rows also stay until its request begins, for up to 6.5 s |
 | Named the class only by its module | Beside NIXL, vLLM's metrics looked it up by name, and the server died at its first answer | It registers itself |
 | Allowed a partner called `NixlConnector` | That is an alias, so both engines were declined | The class's real name |
 | Left a prefiller's request as it was | The split replaced `kv_transfer_params`, and the permit with it | The permit is kept. A decoder's copies have none and a salt of their own, so no unchecked block is sealed |

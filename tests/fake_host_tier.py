@@ -42,6 +42,13 @@ class HostTier:
     def row(self, key):
         return self.table[self.chunks[key].row * self.row_bytes :][: self.row_bytes]
 
+    def _get_num_free_chunks(self):
+        return len(self.free)
+
+    @property
+    def _num_evictable_cache_chunks(self):
+        return sum(not it.readers for it in self.chunks.values())
+
     def lookup(self, key, req_context):
         if key not in self.chunks:
             return LookupResult.MISS

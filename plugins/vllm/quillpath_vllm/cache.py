@@ -52,7 +52,7 @@ class Load(ABC):
 
 
 class Hold:
-    """Keeps a request's blocks for its saves, in a cache where the request itself does not."""
+    """Keeps a request's blocks for its start and its saves, where the request itself does not."""
 
     def follow(self) -> None:
         """Adds those that have just arrived."""
@@ -88,6 +88,10 @@ class Cache(ABC):
     def has_received(self, request: Any) -> bool:
         """Whether what the request has computed has arrived here."""
         return True
+
+    def is_crowded(self, blocks: int) -> bool:
+        """Whether loads of so many blocks in all had better wait for room."""
+        return False
 
     def hold(self, names: list[bytes]) -> Hold:
         return Hold()

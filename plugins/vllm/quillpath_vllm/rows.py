@@ -61,6 +61,10 @@ class Rows(Cache):
         status = self.offloader._req_status.get(request.request_id)
         return not status or not (status.transfer_jobs or request.is_finished())
 
+    def is_crowded(self, blocks: int) -> bool:
+        rows = sum(len(it.chunks) * min(blocks, it.reach or blocks) for it in self.pages)
+        return rows > int(self.tier._get_num_free_chunks() + self.tier._num_evictable_cache_chunks)
+
     def hold(self, names: list[bytes]) -> Hold:
         return RowHold(self, names, [])
 
@@ -143,7 +147,7 @@ class RowHold(Hold):
     cache: Rows
     names: list[bytes]
     kept: list[bytes]
-    # The blocks before this are kept, or have been saved.
+    # The blocks before this are kept.
     start: int = 0
 
     def follow(self) -> None:
@@ -158,7 +162,7 @@ class RowHold(Hold):
 
     def release(self) -> None:
         self.cache.unpin(self.kept)
-        self.kept = []
+        self.kept, self.start = [], 0
 
 
 @dataclass
@@ -175,7 +179,8 @@ class RowLoad(Load):
         if not keys or self.is_cut or self.request.is_finished():
             return None
         if not (room := cache.tier.prepare_write(keys, self.context)):
-            self.is_cut = True
+            # Its request then asks once more.
+            self.is_cut, self.reached = True, self.wanted.stop
             return None
         rows = dict(zip(room.keys_to_store, room.store_spec.chunk_ids.tolist(), strict=True))
         self.kept += cache.pin(keys)

@@ -28,6 +28,8 @@ RELEASE = "0.2.0"
 PATIENCE_S = 6.5
 # The engine may evict what was loaded before the request gets its turn, and then asks again.
 MAX_ASKS = 2
+# A load waits this long for others to leave it room, and then takes what there is.
+ROOM_S = 2.0
 # A load gives up this much of its end to answers that would otherwise wait for all of it.
 YIELDED_BLOCKS = 16
 # A full engine would evict a finished request's blocks unsaved, so they stay until both of these
@@ -62,6 +64,7 @@ class Open:
     open_saves: int = 0
     asks: int = 0
     has_begun: bool = False
+    crowded_until: float = 0
     hold: Hold = field(default_factory=Hold)
 
 
@@ -82,6 +85,8 @@ class Scheduler:
         self.loads: dict[str, Load] = {}
         # Offers may yet come under these names, and must not be taken for another load's.
         self.unanswered: set[str] = set()
+        # Requests whose loads have ended, and until when those are kept for them to begin.
+        self.loaded: dict[str, float] = {}
         self.prefilling: dict[str, Open] = {}
         # Finished requests that wait for their saves, and until what time and step.
         self.holding: dict[str, tuple[Open, float, int]] = {}
@@ -126,7 +131,7 @@ class Scheduler:
             return
         it.has_begun, self.prefilling[name] = True, it
         it.hit = (it.cached + from_host) // self.block_tokens
-        it.hold = self.cache.hold(it.names)
+        self.loaded.pop(name, None)
         it.hold.gather([])
         held = min(it.own, it.hit) if it.reached else it.hit
         loaded = max(0, min(it.reached, it.hit) - held)
@@ -144,6 +149,9 @@ class Scheduler:
                     it.hold.release()
         self._poll()
         self.steps += 1
+        for name in [name for name, until in self.loaded.items() if time.monotonic() > until]:
+            del self.loaded[name]
+            self.open[name].hold.release()
         released = [
             name
             for name, (it, until, last_step) in self.holding.items()
@@ -172,6 +180,7 @@ class Scheduler:
         name = request.request_id
         self.prefilling.pop(name, None)
         self._end_load(name)
+        self.loaded.pop(name, None)
         if not (it := self.open.pop(name, None)):
             return False
         if it.has_begun:
@@ -215,6 +224,7 @@ class Scheduler:
             return None
         self.link.send("open", request=request.request_id, permit=permit)
         it = self.open[request.request_id] = Open(request, permit, max(0, fewest))
+        it.hold = self.cache.hold(it.names)
         self._tell(it)
         return it
 
@@ -247,12 +257,23 @@ class Scheduler:
         name, first = it.request.request_id, self.cache.held_to(it.names[:end], it.hit)
         if any(load.covers(it.names, first) for load in self.loads.values() if first < end):
             return True
+        if self._awaits_room(it, end - first):
+            return True
         if load := self.cache.reserve(it.request, it.names, it.hit, range(first, end)):
             self.loads[name] = load
             self.unanswered.add(name)
             it.own, it.asks = min(it.own, it.hit) if it.asks else it.hit, it.asks + 1
             self.link.send("ask", request=name, first=first, end=end, hit=it.hit)
         return load is not None
+
+    def _awaits_room(self, it: Open, blocks: int) -> bool:
+        for load in self.loads.values():
+            blocks += max(0, load.wanted.stop - max(load.wanted.start, load.reached))
+        may_come_free = self.loaded or self.prefilling or self.holds_blocks()
+        if not (may_come_free and self.cache.is_crowded(blocks)):
+            return False
+        it.crowded_until = it.crowded_until or time.monotonic() + ROOM_S
+        return time.monotonic() < it.crowded_until
 
     def _offered(self, offer: dict[str, Any]) -> None:
         lease, first, group = offer["lease"], offer["first"], offer.get("group", 0)
@@ -291,16 +312,19 @@ class Scheduler:
 
     def _end_load(self, name: str) -> None:
         if load := self.loads.pop(name, None):
-            load.is_over = True
+            it, load.is_over = self.open[name], True
+            it.reached = max(it.reached, load.reached)
+            if not it.has_begun:
+                it.hold.gather([load.reached])
+                self.loaded[name] = time.monotonic() + PATIENCE_S
             load.end()
-            self.open[name].reached = max(self.open[name].reached, load.reached)
 
     def _forget(self) -> None:
         for name in list(self.loads):
             self._end_load(name)
         for it in [*self.open.values(), *(it for it, _, _ in self.holding.values())]:
             it.hold.release()
-        self.open, self.prefilling, self.unanswered = {}, {}, set()
+        self.open, self.loaded, self.prefilling, self.unanswered = {}, {}, {}, set()
         self.open_saves, self.is_bridge_silent = 0, False
 
     def _poll(self) -> None:
