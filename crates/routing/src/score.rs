@@ -55,7 +55,8 @@ pub(super) fn reading_s(load: &Load, tokens: usize, network: &Network) -> f32 {
 /// beyond twice the fleet's `usual` slip counts, or chance would move sessions between busy machines.
 pub(super) fn decoding_s(load: &Load, usual: f32) -> f32 {
     let Shortage { token_s, slip, .. } = load.shortage.unwrap_or(Shortage::NONE);
-    USUAL_ANSWER_TOKENS * token_s * (slip - 2.0 * usual - Shortage::SLIGHT).max(0.0)
+    // A session that stays loses that at every turn, so it counts as dearly as the copy that ends it.
+    MOVING * USUAL_ANSWER_TOKENS * token_s * (slip - 2.0 * usual - Shortage::SLIGHT).max(0.0)
 }
 
 /// What a copy costs beyond its pace in a fleet whose busy workers lose this part of theirs, at both

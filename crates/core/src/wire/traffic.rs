@@ -17,6 +17,8 @@ pub struct Traffic {
     pub ages: Vec<(TenantTag, [f32; 2])>,
     /// The blocks of the interactive requests that have just found no worker with room.
     pub awaited_blocks: u64,
+    /// It has found an overload.
+    pub is_shedding: bool,
 }
 
 impl Traffic {

@@ -21,6 +21,7 @@ pub(super) struct Elsewhere {
     pub usage: HashMap<TenantTag, f32>,
     pub new_work: f32,
     pub held: [f32; 2],
+    pub is_shedding: bool,
 }
 
 impl Elsewhere {
@@ -59,6 +60,7 @@ impl Door {
         let add = |sum: &mut [f32; 2], more: [f32; 2]| *sum = [sum[0] + more[0], sum[1] + more[1]];
         for report in reports.filter(|it| it.is_plausible()) {
             sum.routers += 1;
+            sum.is_shedding |= report.is_shedding;
             sum.new_work += report.new_work;
             add(&mut sum.held, report.held);
             report.usage.iter().for_each(|it| *sum.usage.entry(it.0).or_default() += it.1);

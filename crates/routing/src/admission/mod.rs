@@ -199,7 +199,6 @@ impl State {
         let Entry { ask, ref mut held, .. } = self.entries[key];
         self.line.is_congested =
             self.window.is_limited() && 2 * self.calls.ready >= self.line.waiting();
-        self.line.is_stopped = self.window.is_draining(self.now);
         *held.get_or_insert_with(|| self.line.join(self.now, ask))
     }
 
@@ -331,7 +330,7 @@ impl Ticket {
             let key = state.join(self.key);
             state.line.revise(key, state.entries[self.key].ask);
             if state.window.is_measuring(now) {
-                state.line.forget_growth();
+                state.line.note_stopped(now);
             }
             state.is_in_touch() && state.line.is_shed(now, key)
         })

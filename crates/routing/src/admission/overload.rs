@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::Line;
 use super::tuning::{
-    CATCHING_UP, DEEP_S, FULL_FOR, GROWTH_INTERVAL, LASTING, LEAST_KEPT_S, MOST_KEPT_S, NEAR_PEAK,
-    STANDING,
+    CATCHING_UP, DEEP_S, FULL_FOR, GROWTH_INTERVAL, LASTING, LEAST_KEPT_S, LEAST_LINE_S,
+    MOST_KEPT_S, NEAR_PEAK, STANDING, STOP_S,
 };
 use quillpath_core::scheduler::Meter;
 use quillpath_core::{DEADLINE, Time};
@@ -35,6 +35,10 @@ pub(super) struct Overload {
     full_until: Time,
     /// When the fleet last began to catch up with a router's pause.
     woken: Option<Time>,
+    /// When the line was last held up on purpose.
+    pub stopped: Option<Time>,
+    /// Another router sheds. That can keep this line from growing, but does not shorten it.
+    pub is_found_elsewhere: bool,
 }
 
 impl Overload {
@@ -48,16 +52,20 @@ impl Overload {
         let [first, middle] = [LASTING, LASTING / 2]
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).filter(|it| it.1 > 0.0));
         let peak = self.samples.iter().map(|it| it.1 + it.2).fold(0.0, f32::max);
-        let is_deep = work + beyond.work >= DEEP_S[0] * beyond.workers as f32
-            || work >= DEEP_S[1] * per_s
+        // Other routers' lines take their parts of the fleet, so this one counts at its own pace.
+        let workers = beyond.workers as f32;
+        let is_deep = beyond.workers == 0
+            || work / per_s.min(workers) + beyond.work / workers >= DEEP_S
             || longest >= STANDING
             || self.kept_s(now).is_some();
+        let was_stopped = self.stopped.is_some_and(|it| now - it < LASTING);
+        let least_s = LEAST_LINE_S + if was_stopped { STOP_S } else { 0.0 };
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
             let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();
             (has_grown || stands)
                 && is_deep
-                && work > per_s
+                && work > least_s * per_s
                 && work + beyond.work >= NEAR_PEAK * peak
         });
         self.woken.take_if(|it| now - *it >= CATCHING_UP + CATCHING_UP / 2);
@@ -65,9 +73,9 @@ impl Overload {
             self.woken.get_or_insert(now);
         }
         let is_excused = self.woken.is_some_and(|it| now - it < CATCHING_UP)
-            && work < STANDING.as_secs_f32() * beyond.workers as f32;
-        if longest >= LASTING / 2 && is_lasting && !is_excused || longest >= DEADLINE - LASTING / 4
-        {
+            && work < STANDING.as_secs_f32() * workers;
+        let is_found = is_lasting || self.is_found_elsewhere && work > least_s * per_s / 2.0;
+        if longest >= LASTING / 2 && is_found && !is_excused || longest >= DEADLINE - LASTING / 4 {
             self.shed.raise_to(now, 0.5);
         }
         let long = if self.is_full(now) { Line::PATIENCE } else { LASTING / 2 };
@@ -81,13 +89,9 @@ impl Overload {
         now < self.full_until
     }
 
-    pub fn forget_growth(&mut self) {
-        self.samples.clear();
-    }
-
     pub fn end(&mut self) {
         self.shed = Meter::default();
-        self.forget_growth();
+        self.samples.clear();
     }
 
     /// Room that was to spare counts below zero.
@@ -119,9 +123,35 @@ mod tests {
         (0..100).map(|step| step * GROWTH_INTERVAL).find(is_found).unwrap().as_secs()
     }
 
+    /// Whether a line that has held so many seconds of work, at each tenth of 3 s, is overloaded.
+    fn is_found(mut overload: Overload, stops: bool, work: impl Fn(f32) -> f32) -> bool {
+        let steps = (1..=30).map(|step| step * Duration::from_millis(100));
+        steps.into_iter().any(|passed| {
+            let now = Time::ZERO + passed;
+            overload.stopped = stops.then_some(now);
+            overload.observe(now, passed, work(passed.as_secs_f32()), 1.0, Beyond::default());
+            overload.kept_s(now).is_some()
+        })
+    }
+
+    #[test]
+    fn stopping_a_line_excuses_only_what_gathers_in_a_stop() {
+        assert!(is_found(Overload::default(), false, |seconds| seconds / 2.0));
+        assert!(!is_found(Overload::default(), true, |seconds| seconds / 2.0));
+        assert!(is_found(Overload::default(), true, |seconds| 3.0 * seconds));
+    }
+
+    #[test]
+    fn a_line_that_stands_is_overloaded_once_another_router_sheds() {
+        let told = || Overload { is_found_elsewhere: true, ..Overload::default() };
+        assert!(!is_found(Overload::default(), false, |_| 1.5));
+        assert!(is_found(told(), false, |_| 1.5));
+        assert!(!is_found(told(), false, |_| 0.25));
+    }
+
     #[test]
     fn routers_that_keep_waking_excuse_a_growing_line_for_ten_seconds_and_a_flood_not_at_all() {
-        assert_eq!([found_after(1.0, false), found_after(1.0, true)], [4, 10]);
+        assert_eq!([found_after(1.0, false), found_after(1.0, true)], [2, 10]);
         assert_eq!(found_after(16.0, true), 2);
     }
 }

@@ -63,8 +63,7 @@ pub const IDLE_HASTE: f32 = 4.0;
 /// A tenant with nothing open is forgotten after so long.
 pub const HOLDINGS_MEMORY_S: f32 = 40.0;
 
-// When a line is overloaded: journal/burst-or-overload.md. False overloads began with 1.4 to 3.2 s of
-// work in sight, and true ones with 3.0 to 5.1 s.
+// When a line is overloaded: journal/burst-or-overload.md and journal/finding-overloads.md.
 
 /// The promises allow no shedding before an overload has lasted this long.
 pub const LASTING: Duration = Duration::from_secs(2);
@@ -79,9 +78,13 @@ pub const FULL_FOR: Duration = Duration::from_secs(8);
 pub const NEAR_PEAK: f32 = 0.95;
 /// A wait this long is no burst's, unless it is getting shorter.
 pub const STANDING: Duration = Duration::from_secs(5);
-/// No overload begins until so many seconds of the fleet's work wait, or of what this line is being served.
-/// Less than that keeps every deadline, and chance or a brief fault can bring it.
-pub const DEEP_S: [f32; 2] = [3.0, 4.0];
+/// No overload begins until the line and the workers' queues together take so many seconds to serve.
+/// Chance or a brief fault can bring less. At 3, a mild overload's refusals took over a second.
+pub const DEEP_S: f32 = 2.5;
+/// The line alone must take so long, or half of that if another router has found the overload.
+pub const LEAST_LINE_S: f32 = 1.0;
+/// So much more may have gathered while the window was shut to measure distance.
+pub const STOP_S: f32 = 1.0;
 /// No overload begins for this long after a woken router's requests reach the workers. Nor is another
 /// pause excused for half as long again, or a router that keeps stalling would stop all shedding.
 pub const CATCHING_UP: Duration = Duration::from_secs(10);

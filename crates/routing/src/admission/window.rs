@@ -77,16 +77,12 @@ impl Window {
         self.limit.is_some()
     }
 
-    /// Whether the window has just been shut to let the queues drain.
-    pub fn is_draining(&self, now: Time) -> bool {
-        let draining = self.limit.as_ref().and_then(|it| it.draining.as_ref());
-        draining.is_some_and(|&(since, _)| now - since < MEMORY)
-    }
-
     /// Whether it is shut though no queue is known: the links are clear, or their delay may be distance.
     pub fn is_measuring(&self, now: Time) -> bool {
-        let is_first = self.limit.as_ref().is_some_and(|it| it.delay_before_s == 0.0);
-        self.is_draining(now) && (is_first || self.is_clear)
+        self.limit.as_ref().is_some_and(|limit| {
+            limit.draining.as_ref().is_some_and(|&(since, _)| now - since < MEMORY)
+                && (limit.delay_before_s == 0.0 || self.is_clear)
+        })
     }
 
     fn is_silent(&self, now: Time) -> bool {

@@ -115,8 +115,6 @@ pub struct Line {
     now: Time,
     joined: Time,
     rank_at: Time,
-    /// It is being held up on purpose, so no overload begins.
-    pub(super) is_stopped: bool,
     /// Most of it waits for the network.
     pub(super) is_congested: bool,
     pub(super) beyond: Beyond,
@@ -138,11 +136,13 @@ impl Line {
     pub(super) fn traffic(&self, now: Time) -> Traffic {
         let (usage, new_work) = (self.usage.all(now), self.new_work.at(now));
         let held = self.pressures[0].held.here.map(|it| it.share(now));
-        Traffic { usage, new_work, held, ..Traffic::default() }
+        let is_shedding = self.is_overloaded(now, false);
+        Traffic { usage, new_work, held, is_shedding, ..Traffic::default() }
     }
 
     pub(super) fn hear(&mut self, elsewhere: Elsewhere) {
         self.pressures[0].held.elsewhere = elsewhere.held;
+        self.pressures[0].overload.is_found_elsewhere = elsewhere.is_shedding;
         self.elsewhere = elsewhere;
     }
 
@@ -262,9 +262,9 @@ impl Line {
         self.order.iter().map(|place| place.3)
     }
 
-    /// The line has grown for a reason that says nothing of the load.
-    pub(super) fn forget_growth(&mut self) {
-        self.pressures.iter_mut().for_each(|it| it.overload.forget_growth());
+    /// The line is being held up on purpose, which says nothing of the load.
+    pub(super) fn note_stopped(&mut self, now: Time) {
+        self.pressures.iter_mut().for_each(|it| it.overload.stopped = Some(now));
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -381,7 +381,7 @@ impl Line {
         self.waiters = waiters;
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
-            let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
+            let longest = if is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.chance = CHANCE * work / count.max(1) as f32;
             pressure.overload.observe(
