@@ -107,7 +107,7 @@ def start(network: Network, folder: Path, options: argparse.Namespace) -> list[R
     for number, (name, enter) in enumerate(zip(NAMES, wire(network), strict=True)):
         flags = f"""--dir={folder}/{name} --advertise=10.9.{number}.2 --cell={name} --region={name}
             --routers=2 --workers={options.workers} --stores=4 --profile=light --test-hooks
-            --decode-tokens-per-s=50 --store-blocks={400_000 * options.workers}
+            --decode-tokens-per-s=50 --store-blocks={1_600_000 * options.workers}
             --cluster-secret-file={folder}/cluster --block-secret-file={folder}/block
             --admin-token-file={folder}/admin --tenants={folder}/tenants
             --router-arg=--drain-s={ROUTER_DRAIN_S}""".split()
