@@ -330,7 +330,7 @@ impl Ticket {
             let key = state.join(self.key);
             state.line.revise(key, state.entries[self.key].ask);
             if state.window.is_measuring(now) {
-                state.line.note_stopped(now);
+                state.line.note_stopped(now, state.window.is_cut_off(now));
             }
             state.is_in_touch() && state.line.is_shed(now, key)
         })

@@ -36,7 +36,7 @@ pub(super) struct Overload {
     /// When the fleet last began to catch up with a router's pause.
     woken: Option<Time>,
     /// When the line was last held up on purpose.
-    pub stopped: Option<Time>,
+    stopped: Option<Time>,
     /// Another router sheds. That can keep this line from growing, but does not shorten it.
     pub is_found_elsewhere: bool,
 }
@@ -87,6 +87,14 @@ impl Overload {
     /// Whether requests have lately had to wait. That begins before an overload, and outlasts its lulls.
     pub fn is_full(&self, now: Time) -> bool {
         now < self.full_until
+    }
+
+    /// What gathered behind a cut says nothing of the load either, however much that is.
+    pub fn note_stopped(&mut self, now: Time, was_cut_off: bool) {
+        self.stopped = Some(now);
+        if was_cut_off {
+            self.samples.clear();
+        }
     }
 
     pub fn end(&mut self) {

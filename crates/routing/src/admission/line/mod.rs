@@ -263,8 +263,8 @@ impl Line {
     }
 
     /// The line is being held up on purpose, which says nothing of the load.
-    pub(super) fn note_stopped(&mut self, now: Time) {
-        self.pressures.iter_mut().for_each(|it| it.overload.stopped = Some(now));
+    pub(super) fn note_stopped(&mut self, now: Time, was_cut_off: bool) {
+        self.pressures.iter_mut().for_each(|it| it.overload.note_stopped(now, was_cut_off));
     }
 
     pub(super) fn waiting(&self) -> usize {
