@@ -18,6 +18,10 @@ At full size about one machine in five is slow.
 **That misses the aim of 1%.** The first run was of an early build on crowded cores. The others had extra waits of 0.43 s at p90 and 1.5 s at p99. About as many streams began on the slow host as were late, probably because the price is below that of copying a long context. Pricing a slip of *s* at *s* / (1 − *s*), which is what an answer really loses, gave 1.4% in one run.
 The timers' length is drawn at random, since a fixed one can keep step with a host's own period and never be late.
 
+## Pricing the session, not the turn
+
+Such a host makes a stream about 1.4 s late, and a copy was priced at 2.4 times its seconds. So a long conversation stayed, and was late at every turn. Lost time now has the copy's factor too. In one run, **0.7%** of streams were late, with extra waits of 0.42 s at p90 and 1.4 s at p99.
+
 ## The price
 
 A worker reports its *slip*: the part of all time that its answers lose. I first used the share of its pace. That is a ratio to the time that it worked, so one hiccup of 30 ms in a new stream read as a loss of 30%, worth 3 s. Over all time it is 1.5%, and costs nothing.

@@ -37,3 +37,8 @@ It used a development build on nine cores. No answer was wrong or late, and noth
 - **A refusal with room.** A stream of 36,000 tokens was sent to the same cell 2 s before that cut, and refused after 9.3 s. Two others like it were computed cold there, and waited about 7 s.
 - **A cold prompt.** A killed cell's prompt was wholly computed again, in 0.4 s. The record does not say whether the cell that took it was the one with its copy.
 - **Late credit, twice.** Both routers of a cell that was cut off left one store's blocks out of one look, and had them at the looks before and after. The store had them at each of its own looks. That is just what [was seen before](cut_cell_refuses.md), and the cause is still unconfirmed.
+
+## A sixth run
+
+On three shared cores, with 27,546 requests, nothing was refused with room. One prompt had no copy in another cell after 5 s, and was therefore cold once its cell was killed. That was not traced.
+A router orders each copy once, 0.5 to 1 s after the turn, and nothing repeats an order that came too early or was dropped.

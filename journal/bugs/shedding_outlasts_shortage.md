@@ -78,3 +78,5 @@ So the fleet was made to count as full once the median worker had 0.35 s of shor
 In the simulator, recovery from the burst stayed at 5 to 15 s on six seeds. The change was not kept.
 
 **Given up** after five attempts, none of which met the limits.
+
+**A sixth attempt** [found that shedding began late](../finding-overloads.md), and about halved the recovery from a burst or a dip. The limit of 3 s is still missed.
