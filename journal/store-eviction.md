@@ -38,6 +38,10 @@ Blocks that were used once go first only while they fill over half of the store.
 
 So this rule is insurance against floods, and no gain on ordinary traffic: a conversation's second turn needs blocks that were used once. At a half it costs little.
 
+The half was at first of the whole store. But other tenants' shares cannot be evicted, so once those filled half of it with blocks used once, a tenant's new blocks only evicted each other, while its stale reused ones stayed for good. In a unit test it now keeps 60 of 200 new chunks, which is half of its room.
+The half is now of the tenants that are over their shares. The long fault check led us here: after its floods, stores kept 134,000 of 880,000 new blocks, where a later step needs 220,000 to begin. They keep 652,000 when fresh, and 412,000 after one flood of five tenants.
+That this rule was the cause is inferred from those figures. With eleven tenants the rules promise the check's four only 145,000 even now, so that step may still find too few.
+
 ## Size
 
 At 240 sessions a worker, 4, 8, 16 and 32 times fast memory cost 85%, 21%, 6% and 2% more compute. At 500 sessions, where compute is the limit, each figure needs twice the size. The default is 32 times. Disk and memory are used only as blocks arrive, so a generous bound costs a small cluster nothing. The catalog is in memory, so the default is bounded by that too.

@@ -7,8 +7,8 @@
 //! again may take that half at any age, and all that idle tenants hold.
 //!
 //! Among the tenants that may lose, runs that were used once go first while they fill over half of
-//! the store, and otherwise the least recently used run goes. So no flood of new prompts takes the
-//! half that has proved useful, and new runs always have room to prove themselves.
+//! what those tenants hold, and otherwise the least recently used run goes. So no flood of new prompts
+//! takes the half that has proved useful, and new runs always have room to prove themselves.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -98,6 +98,8 @@ pub(super) struct Eviction {
     by_owner: HashMap<Option<Owner>, u32>,
     blocks: u64,
     reused_blocks: u64,
+    /// Those of both counts that were within tenants' shares, when candidates were last listed.
+    sheltered: (u64, u64),
     /// Grows with each use, and keeps up with the nanoseconds of Unix time if it is told that.
     clock: u64,
     /// The clock when the last two hours ended, the earlier first.
@@ -269,11 +271,15 @@ impl Eviction {
     }
 
     /// Finds one if there is any account, because they cannot all be active and under their mean.
-    fn list_candidates(&self, list: &mut Candidates, claim: Claim) {
+    fn list_candidates(&mut self, list: &mut Candidates, claim: Claim) {
         let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
         list.parts = active as u64;
         list.evictions_left = self.accounts.len();
         list.heap.clear();
+        let safe =
+            self.accounts.iter().filter(|(_, it)| !self.may_lose(it, list.parts, Claim::New));
+        self.sheltered =
+            safe.fold((0, 0), |sum, (_, it)| (sum.0 + it.blocks, sum.1 + it.reused_blocks));
         let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts, claim));
         list.heap.extend(losers.map(|(index, it)| Reverse((self.next_of(it).0, index as u32))));
     }
@@ -292,7 +298,9 @@ impl Eviction {
     }
 
     fn next_of(&self, account: &Account) -> (Worth, u32) {
-        let spares_reused = 2 * self.reused_blocks < self.blocks && account.idle_hours < IDLE_HOURS;
+        let blocks = self.blocks.saturating_sub(self.sheltered.0);
+        let reused = self.reused_blocks.saturating_sub(self.sheltered.1);
+        let spares_reused = 2 * reused < blocks && account.idle_hours < IDLE_HOURS;
         let ends = |queue: &Queue| [queue.oldest, queue.dated.first().map_or(NONE, |it| it.1.0)];
         let oldest = account.queues.iter().flat_map(ends).filter_map(|slot| {
             let entry = self.entries.get(slot)?;

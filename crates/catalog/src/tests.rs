@@ -425,6 +425,18 @@ fn what_was_used_once_goes_first_but_keeps_half_of_the_store() {
 }
 
 #[test]
+fn new_blocks_have_room_beside_the_shares_that_other_tenants_used_once() {
+    let mut catalog = Catalog::new(3_000);
+    fill(&mut catalog, "acme", true, 0..120);
+    for (tenant, first) in [("a", 1_000), ("b", 2_000), ("c", 3_000)] {
+        fill(&mut catalog, tenant, false, first..first + 60);
+    }
+    fill(&mut catalog, "acme", false, 5_000..5_200);
+    assert!((58..=62).contains(&count_held(&catalog, 5_000..5_200)));
+    assert_eq!(count_held(&catalog, 1_000..3_060), 180);
+}
+
+#[test]
 fn only_misses_of_evicted_blocks_count_against_capacity() {
     let mut catalog = Catalog::new(100);
     fill(&mut catalog, "acme", false, 0..13);
