@@ -198,9 +198,6 @@ class Host(contextlib.ExitStack):
             # On loopback it calls from many addresses, and so finds free ports quickly.
             urls[self.me] = "http://127.0.0.1:8000"
         own = [urls[it] for it in ([self.me] if self.me in urls else cast.routers)]
-        # The first few take what its own passes on, so each has other ones first.
-        place = cast.routers.index(self.me) if self.me in urls else 0
-        spares = [urls[it] for it in cast.routers[place:] + cast.routers[:place]]
         flags = {
             "cluster": self.dir / "cluster.json",
             "url": ",".join(own),
@@ -216,7 +213,7 @@ class Host(contextlib.ExitStack):
             "records": self.dir / "records",
         }
         words = [f"--{name}={value}" for name, value in flags.items()]
-        words += [f"--spare-url={it}" for it in spares if it not in own] + args.load
+        words += [f"--spare-url={it}" for it in urls.values() if it not in own] + args.load
         self.generator = Generator(words, args.out / "load.log", self.board.deadline)
         self.callback(self.generator.process.kill)
         self.watch.pids.append(("generator", self.generator.process.pid))

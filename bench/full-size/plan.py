@@ -91,7 +91,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
         nargs="?",
         default="none",
         const="nodes",
-        help="the hosts on which only one core may halt. `nodes` is those of workers and stores",
+        help="the hosts on which only one core may halt. `nodes` is those of workers and stores. "
+        "It helps only where idle machines lose much time: journal/where-the-time-goes.md",
     )
     add("--perf", help="the path of `perf`, to profile one host of each role in each step")
     add("--up", type=shlex.split, default="", help="more flags for `up`, as in --up='--log=warn'")

@@ -156,7 +156,7 @@ pub struct TargetArgs {
     pub url: Vec<String>,
 
     /// More routers, which get requests only while every --url has just broken a connection, or
-    /// what one passes on under --balance, which goes to the first six
+    /// what one passes on under --balance
     #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = base_url)]
     pub spare_url: Vec<String>,
 

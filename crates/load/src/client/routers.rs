@@ -22,9 +22,6 @@ const DRAWS: u64 = 32;
 /// A router cannot ask for less while it is stalled. It is taken to have the least weight once so many
 /// requests have gone to it since its last response, over so long.
 const SILENCE: (u32, Duration) = (16, Duration::from_millis(150));
-/// What a router passes on goes to no more spares than this. Streams that share a connection share
-/// its packets, and the generator may be as short of CPU as the router beside it.
-const NEAR_SPARES: usize = 6;
 
 pub struct Routers {
     /// The spares come last.
@@ -112,14 +109,13 @@ impl Routers {
             return first;
         }
         // A key's lots are always the same, so a weight that falls moves only the keys that it must.
-        let near = &self.all[..self.all.len().min(self.regulars + NEAR_SPARES)];
-        let most = near.iter().filter(|it| it.is_up()).map(Router::weight).max();
+        let most = self.all.iter().filter(|it| it.is_up()).map(Router::weight).max();
         let mut router = first;
         for number in 1..DRAWS {
             if mix(!key, number) % WHOLE * most.unwrap_or(0) < router.weight() * WHOLE {
                 break;
             }
-            router = self.draw(zone, mix(key, number), [near, spares]);
+            router = self.draw(zone, mix(key, number), [&self.all, &[]]);
         }
         self.passed_on.fetch_add((router.number != first.number).into(), Relaxed);
         router
@@ -179,11 +175,9 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_routers_requests_go_to_a_few_spares_and_a_dead_ones_to_all() {
+    fn a_busy_routers_requests_are_spread_over_all_spares() {
         let routers = routers();
         routers.all[0].note_weight(Some("50"));
-        assert_eq!(BTreeSet::from_iter(picks(&routers)), (0..=NEAR_SPARES).collect());
-        routers.all[0].note_break();
-        assert!(BTreeSet::from_iter(picks(&routers)).len() >= 20);
+        assert_eq!(BTreeSet::from_iter(picks(&routers)), (0..=20).collect());
     }
 }
