@@ -73,3 +73,5 @@ So moving them saves a router's machine nothing, and adds machines that can stal
 What a router passes on goes to only six others. A connection writes at most once in 5 ms, so spread over 35 routers nearly every batch would be a packet of its own, which would cost as much as serving the chat.
 
 **A small run first.** Four routers and 300 workers, on 76 cores, check that guess: after a router is killed, its generator passes on everything. They also try the new probes on real machines.
+
+**Both choices were wrong.** Passing on costs more than we guessed, and six routers were too few to take it. [The table](where-the-time-goes.md#7e2be591-weights-end-the-refusals-and-the-tunnels-bound-the-rest) has the run.

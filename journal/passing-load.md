@@ -50,4 +50,8 @@ For 20 s of those, one router shares its core with two busy neighbours. No reque
 
 **When all four are overloaded,** weights should change nothing. On the quiet machine one run with them refused 7,493, and one without 4,023. Three pairs in turn on our own crowded cores refused 2,127, 5,611 and 1,656 with them, and 1,350, 3,167 and 4,439 without. All weights were whole at the end of each. So we see no cost, but the spread would hide one of a third.
 
-**Not shown:** weights at full size, where each generator shares its router's machine. A router's weight also stays whole if half of the others are as late as it is.
+**A router that is stalled** can say nothing. So `load --balance` also passes over one that has answered none of 16 requests in 150 ms, as a balancer's check for outliers would. A time alone would blame a router for one cold prompt. Only a unit test shows this apart from weights.
+
+**At full size** weights [ended nearly all refusals](where-the-time-goes.md#7e2be591-weights-end-the-refusals-and-the-tunnels-bound-the-rest), but generators on the starved machines could not send what they passed on.
+
+A router's weight stays whole if half of the others are as late as it is.

@@ -195,3 +195,115 @@ The next run should follow weights, best with generators on machines of their ow
 **One worker went silent for good.** In the first step it stopped being credited by the routers, and stayed so for 265 s, until we restarted it. It was alive and idle, with its links open, and had logged four times that one router "went silent".
 The run waits for every node between steps, so that cost four minutes. The restarted worker began the later steps with an empty fast tier.
 It is unexplained. [Two workers with one incarnation](bugs/workers_share_an_incarnation.md) show like signs, and 4893ff5e mends that, but the run's log counts speak against it. We kept no logs of single workers.
+
+## 7e2be591: weights end the refusals, and the tunnels bound the rest
+
+**40,000 a second were again not sustained.** This is a release build of 3c5f0767, with the changes of 4c64dea9 and fc29c03f, and a patch that changes routers' settings between steps. It is the branch `full-trial-settings`.
+Generators sat beside the routers, spoke HTTP/2 with affinity by conversation, and **followed weights.** The fast tiers were full. All 20.9 million answers were checked, and none was wrong.
+
+We started 78 machines of 8 cores and 8 of 4, and ran two fleets on them. The first had 36 routers, 40 workers' machines and 8 of stores, and left out two small ones.
+Two of its routers' machines lost about 3 cores from the warm-up on. So we ended it, **gave those two back,** and started a second with 35 routers and 41 workers' machines. Within minutes another was starved.
+
+| Fleet, and step at 40,000 a second | Refused (limit 0.1%) | Failed (0) | Passed on | Extra wait p90 (0.5 s), p99 (3 s) | Token's age p99 (0.25 s) | Routers', workers' cores | Cores withheld | Packets a chat |
+|---|--:|--:|--:|---|--:|---|--:|--:|
+| 1: 25 s, workers and stores kept awake | **0.13%** | **3,786** | 5.6% | 0.43, **19** | **0.40** | 76, 73 | 37 | 60 |
+| 1: 25 s, none kept awake | 0 | **1,584** | 4.5% | 0.21, **16** | **0.27** | 73, 72 | 16 | 58 |
+| 1: 25 s, all kept awake | **0.71%** | **464** | 8.4% | **0.78**, **17** | **0.57** | 71, 74 | 57 | 60 |
+| 1: 25 s, as the first, but a busy router holds no batch back | 0 | 0 | 4.0% | 0.29, **8.7** | **0.29** | 74, 73 | 36 | 58 |
+| **2: 180 s, default settings** | 0.020% | **125,614** | 5.8% | 0.25, **endless** | **0.32** | 74, 81 | 27 | 57 |
+| **2: 180 s, batches of 140 ms, none held back, and the starved router stopped** | 2 requests | **20,571** | 6.2% | 0.27, **9.0** | **0.27** | 75, 82 | 34 | 52 |
+
+Every failure was a client that gave up after 20 s of silence. All but the last step also left over 2% of the never-seen tokens undone. The second fleet kept no cores awake.
+We made the last step's three changes together and by hand, so its report does not list them. The stopped router's 2.8% went to the others too, and are mostly not counted as passed on.
+Computed tokens stayed within 1.03 times the never seen, and the largest router had 5.9 GB. No worker stayed silent between steps.
+
+**Not run:** the faults, a third long step, a shorter batch and higher rates. The second start used their budget. The run took 267 core-hours, and a small one before it 12.
+
+### Phases of the second fleet
+
+| Phase | Half had finished | 90% | All | The limit, counted as above | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start | 8.4 s | 12.8 s | 13.4 s | About 1 s | Routers waited for the last nodes |
+| Warm-up, at 3.5 times the speed | 102 s | 133 s | 189 s | 81 s | Generators were still making the steps' requests. The last one's host withheld 2.8 cores |
+| First 180 s | 187 s | 188 s | 205 s | 186 s | That machine's uploads were timing out |
+| Between the steps | | | 101 s | 3 s | It had 123,000 unanswered requests to send again |
+| Second 180 s | 187 s | 188 s | 190 s | 186 s | No tail |
+
+The first fleet's warm-up took 184, 247 and 306 s, since each generator made 41 million requests.
+
+### One request in the first long step, in milliseconds
+
+| Stage | Median | p99 | Slowest 1% | The limit for the median |
+|---|--:|--:|--:|--:|
+| Reading and tokenising | 0.37 | **21,520** | 22,873 | 0.2 |
+| In line at the router | 0.02 | 23 | 2 | 0 |
+| Choosing a worker | 25 | 127 | 1 | 3 |
+| At the worker, until the first token | 55 | 1,703 | 1 | 17 |
+| The answer | 3,982 | 4,147 | 35 | 3,980 |
+| **First token, at the client** | **95** | failed | | **21** |
+| A token's age | 52 | 319 | | 50 |
+
+The slowest are bodies that never arrived whole. The limits assume an idle tunnel's round trip of 3 ms. Under this load its median was 18, which accounts for most of both middle stages.
+
+### Machines in that step, in cores of the mean machine
+
+| Machines of | Computing | Kernel and network | On disk | Stolen | Idle | Nodes on a core | Queued | Pressure |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| routers | 2.2 | 2.6 | 0 | 0.2 | 2.9 | 2.1 | 1.8 | 32% |
+| the starved router | 1.8 | 2.6 | 0 | **2.2** | 1.4 | 1.9 | 6.3 | 54% |
+| workers | 1.4 | 2.1 | 0 | 0.5 | 4.0 | 2.0 | 2.5 | 27% |
+| stores | 0.7 | 1.9 | 0 | 0.1 | 1.3 | 0.8 | 1.8 | 48% |
+
+A chat cost routers 1.9 ms, workers 2.0 and generators 0.7. All else, mostly the tunnels, took **3.6 ms, or 146 cores.** These machines were slower than the last run's, or busier: every role cost more.
+Of the routers' 74 cores, clients' threads took 60, workers' streams 5.8, the indexer 3.1, the main runtime 2.5 and loads 2.1. A router credited 2,347 of 2,416 nodes on average, and 2,261 at the least. The fleet opened 2,600 to 4,000 connections a second.
+
+### Where a token's age comes from
+
+Each host ran two sleepers, and sent a datagram to another every 20 ms. The generators counted tokens older than 0.25 s, of which 1% are allowed.
+
+| In the first long step, ms | Median | p90 | p99 | p99.9 |
+|---|--:|--:|--:|--:|
+| Lateness of a sleeper that goes first, on routers' and workers' machines | 0, 0 | 0, 0 | 2, 3 | 9, 10 |
+| The same, at the nodes' priority | 0, 0 | 1, 1 | 5, 6 | 19, 22 |
+| **A round trip between the two** | **18** | **65** | **3,950** | over 5,000 |
+| The same in the small run, with 10,000 packets a second in place of 28,000 | 2 | | 6 | |
+
+**Hosts hardly stall. The tunnels queue.** In every step one or two workers' machines had a median round trip of 0.7 to 3 s, some with under half a core withheld. Routers moved work off those, which so served a tenth to two thirds of their share.
+
+| Tokens older than 0.25 s | First long step | Second |
+|---|--:|--:|
+| All | 1.38% | 1.12% |
+| Of those, in streams that had fallen behind for good, as after a worker's stall or a move | 34% | 22% |
+| Of those, at the six generators that broke a limit on waits or had a failure | 80% | 85% |
+| At the other 29 generators | 0.33% | 0.20% |
+| At the median generator | 0.05% | 0.07% |
+
+Those 29 had no failure, one refusal in each step, and waits within the limits. That is a selection after the fact, and no sustained rate.
+
+So the batch is not what is short of slack. A shorter one would gain at most 50 ms and add packets, which are what is scarce. A longer one, of 140 ms, saved a tenth of them.
+
+### What stands in the way
+
+**Weights did their part:** the long steps refused 0.02% and next to none, against 0.7 to 2.1%. **But what a starved machine passes on must leave through its own starved tunnel.** There it waited, and timed out. For those clients that is worse than a refusal.
+
+- **Our wrong guess made it worse.** To save packets, a generator passed chats to only six routers. Those that were stuck sent 53 to 100 MB/s in all, and a whole share is 150. The one whose router we stopped used all 34, lost 1.7 cores, sent 152 MB/s and had no failure, with waits of 0.39 and 2.0 s.
+  We think that a busy tunnel gives each pair of machines about 10 MB/s. But that machine also had no router to run, and we did not rule out a router's window of 1 MiB for each connection. Generators now use all routers. **That has not run at full size.**
+- **A generator should not share a machine with what it routes around.** Passing on costs the tunnel 1.0 ms a chat, where we had guessed 0.65. A real balancer's machine does not starve with its router. The next run should give generators machines of their own, and spare ones.
+- **The balancer sees only weights and silence.** A path that is slow, but still answers, keeps its share. A bound on the requests that await each router's response would mend that.
+- **Packets are the limit: 57 a chat, against 15.** At about 28,000 a second each way, a sound machine spent 1.5 to 2.6 cores outside our processes. By arithmetic, over half are batches of tokens and their acknowledgements, since each of 84,000 links has only two streams. Fewer, larger routers would cure that. So would a link for each pair of machines.
+
+### The small run, and keeping cores awake
+
+Four routers and 300 workers ran a quick build on quiet hosts, with one step for each row. Nothing was refused, failed or wrong.
+
+| Cores that never halt, at 6,000 chats a second for 15 s | Stolen from a workers' machine | Its sleeper at p99 | Round trip at p99 | Token's age at p99 |
+|---|--:|--:|--:|--:|
+| All eight, as before. This was the fleet's first step | 0.58 cores | 10 ms | 129 ms | 212 ms |
+| All eight, with a spinner that yields | 0.59 | 10 | 23 | 163 |
+| Seven | 0.31 | 0 | 15 | 106 |
+| **None** | 0.10 | 0 | 6 | 102 |
+
+A machine that uses every core is stopped for up to 10 ms at a time, as if it had passed a quota. So **part of the earlier runs' stolen time and ages was our own doing.** `--keep-awake` now leaves one core alone, and still lost at full size. It may pay only on hosts as busy as the first run's.
+
+At 4,500 a second we also killed one of the four routers. No stream failed, and the limits on waits held again after 3 s. The run before had refused two resumed streams, and we found three places that could. Both a router's lines for its CPU and its door ranked one as a turn, which an overload may shed. And a congested router turned it away unread.
+Such a stream now waits until its deadline. Only the client vouches for a resumption, so it still ranks within its tenant's share.
