@@ -288,7 +288,7 @@ So the batch is not what is short of slack. A shorter one would gain at most 50 
 
 - **Our wrong guess made it worse.** To save packets, a generator passed chats to only six routers. Those that were stuck sent 53 to 100 MB/s in all, and a whole share is 150. The one whose router we stopped used all 34, lost 1.7 cores, sent 152 MB/s and had no failure, with waits of 0.39 and 2.0 s.
   We think that a busy tunnel gives each pair of machines about 10 MB/s. But that machine also had no router to run, and we did not rule out a router's window of 1 MiB for each connection. Generators now use all routers. **That has not run at full size.**
-- **A generator should not share a machine with what it routes around.** Passing on costs the tunnel 1.0 ms a chat, where we had guessed 0.65. A real balancer's machine does not starve with its router. The next run should give generators machines of their own, and spare ones.
+- **A generator shares a machine with what it routes around,** as no real balancer does. But machines of their own are no sure cure. A chat between machines costs the sender's tunnel 1.0 ms, where we had guessed 0.65, and about 10 packets each way. That would add a third to routers' tunnels, which are nearly full.
 - **The balancer sees only weights and silence.** A path that is slow, but still answers, keeps its share. A bound on the requests that await each router's response would mend that.
 - **Packets are the limit: 57 a chat, against 15.** At about 28,000 a second each way, a sound machine spent 1.5 to 2.6 cores outside our processes. By arithmetic, over half are batches of tokens and their acknowledgements, since each of 84,000 links has only two streams. Fewer, larger routers would cure that. So would a link for each pair of machines.
 
@@ -307,3 +307,29 @@ A machine that uses every core is stopped for up to 10 ms at a time, as if it ha
 
 At 4,500 a second we also killed one of the four routers. No stream failed, and the limits on waits held again after 3 s. The run before had refused two resumed streams, and we found three places that could. Both a router's lines for its CPU and its door ranked one as a turn, which an overload may shed. And a congested router turned it away unread.
 Such a stream now waits until its deadline. Only the client vouches for a resumption, so it still ranks within its tenant's share.
+
+### The next run, in 200 core-hours
+
+Keep the second fleet's layout, so that only the spread differs: 76 machines of 8 cores and 8 of 4, or 640 cores. The budget then lasts 1,125 s. On every host, with a release build:
+
+```sh
+bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/amend \
+  --routers 35 --worker-hosts 41 --store-hosts 8 --survey-s 3 --warm-up-speed 3.5 \
+  --load='--http2 --affinity --balance' --limit-s 1100 \
+  --steps 40000/180,40000/36/freeze+router+store,40000/180,40000/180
+```
+
+| Part, timed as in this run | Seconds |
+|---|--:|
+| Starting the machines, copying, and starting the fleet | 110 |
+| Warm-up | 140 to 200 |
+| Three long steps | 590 |
+| The faults, and the killed nodes' return | 65 |
+| Checking, merging and fetching | 65 |
+| All | 970 to 1,030 |
+
+- The slack is about one bad step's unanswered requests, which took 100 s to send again. So the faults come second. To end after step N, write `last=N` to the first host's `/tmp/amend` before that step ends.
+- Add no steps. Every generator makes all of them first, and a slow one took 8 s for each million requests.
+- Keep no cores awake, and do not start again to be rid of a starved machine. Another takes its place.
+- Expect tokens' ages to be close. The sound generators had 0.2 to 0.3% old tokens, and each starved one added up to 0.4%.
+- If it fails in the same way, more runs will not help until a chat takes fewer packets.
