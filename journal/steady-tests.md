@@ -6,9 +6,9 @@
 
 | Test, 24 at once, with a stall of 0.4 to 2 s every 2 s | Before | After |
 |---|--:|--:|
-| A stream outlasts a cut after which only new connections pass | 2 of 20 | 0 of 40 |
-| Workers find their stored blocks after each change of the block secret | 3 of 20 | 0 of 40 |
-| An engine's stored blocks serve their tenant | 1 of 20 | 1 of 40 with the first fix |
+| A stream outlasts a cut after which only new connections pass | 2 of 20 | 0 of 80 |
+| Workers find their stored blocks after each change of the block secret | 3 of 20 | 2 of 80 |
+| An engine's stored blocks serve their tenant | 1 of 20 | 1 of 40 with the first form, and then 0 of 40 |
 
 Those runs gave CI's very figures, 8,200 tokens computed and 1,408 loaded. With stalls of up to 0.8 s, none of 12 runs of each failed.
 
@@ -36,7 +36,9 @@ A worker gives a store a head start of 25 to 400 ms, and then computes the block
 
 The first form left out a bridge's 1.25 s of silence on one link, and a stall of 1.7 s found that.
 
-An older failure, of the hazard "a second tenant", did not repeat in 80 runs. By reading, it has this cause too: three slow loads in a row stop a bridge's loads for 10 s. It is now `patient`.
+**What is left.** The test of block secrets still failed twice, each time in a run with a stall of 1.4 s or more. Neither was traced. The flag covers only reads, so look first at the second after which a worker drops an unanswered offer of blocks, and then at its list of stores after a stall.
+
+An older failure, of the hazard "a second tenant", did not repeat in 80 runs. By reading, it has this cause too, or a save that was not whole. It is now `patient`, and waits for the whole save.
 
 ## What a failure now says
 
@@ -48,6 +50,7 @@ CI's output did not tell a stall from a bug. A failed test now lists the times a
 |---|--:|
 | c23b8d98, with stalls of up to 0.6 s every 3 s | 5 |
 | With the fixes above, stalls of up to 1.3 s every 6 s, and a tenth of all syncs up to 1.5 s late | 16 |
+| 1473865a, with stalls of up to 0.8 s every 3 s, on cores so full that some lasted for 3 s | 18 |
 
 The unit tests of the six crates that use real time all passed twice, with stalls of up to 0.8 s every 2 s.
 
