@@ -66,12 +66,12 @@ pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> any
     block_on(&mut Builder::new_multi_thread(), main)
 }
 
-/// Thousands of streams spend a quarter of their time on finding small pages, so a router takes huge
-/// ones as soon as it has hundreds. Any other does not, and has the allocator give freed memory back. By itself that
+/// Thousands of streams spend a quarter of their time on finding small pages, so a router that has them
+/// takes huge ones. Any other does not, and has the allocator give freed memory back. By itself that
 /// happens only while it is in use, so a router would keep what its last burst took.
 fn tend_memory() {
     const LOOKS_A_SECOND: u32 = 4;
-    const MANY_BATCHES_A_SECOND: usize = 2_000;
+    const MANY_BATCHES_A_SECOND: usize = 8_000;
     for look in (0..LOOKS_A_SECOND).cycle() {
         std::thread::sleep(Duration::from_secs(1) / LOOKS_A_SECOND);
         // The API sets this while requests hold over half of their memory.
