@@ -95,6 +95,7 @@ This is a shared core's profile over HTTP/1.1, scaled to the quiet 1,740 µs. A 
 | Reports, the index, sleeping and the rest | 375 | | At 250 chats a second, a router's fixed work is a large part |
 
 Only the first floor is measured. The others are estimates. So the outward half could give about 400 µs more, in four pieces of 2 to 9% each, and the target of 0.7 needs about half of that.
+[Later profiles](report-rounds.md#not-built) put those pieces at 3% or less each.
 
 A bridge's profile is flat, and a third of it is the kernel.
 
