@@ -20,7 +20,7 @@ The timers' length is drawn at random, since a fixed one can keep step with a ho
 
 ## Pricing the session, not the turn
 
-Such a host makes a stream about 1.4 s late, and a copy was priced at 2.4 times its seconds. So a long conversation stayed, and was late at every turn. Lost time now has the copy's factor too. In one run, **0.7%** of streams were late, with extra waits of 0.42 s at p90 and 1.4 s at p99.
+Such a host makes a stream about 1.4 s late, and a copy was priced at 2.4 times its seconds. So a long conversation stayed, and was late at every turn. Lost time now has the copy's factor too. In two runs, **0.7 and 0.8%** of streams were late, with extra waits of up to 0.45 s at p90 and 1.5 s at p99.
 
 ## The price
 

@@ -63,3 +63,18 @@ That is from eight of A's ten generators. **We lost the records of B and C,** by
 1. Repeat the collapse on one machine, with a few hundred workers held to too few cores, and make it a test.
 2. Do not move warm conversations off silent workers when many fall silent together. Shed new work instead.
 3. Admit a lost region's conversations whole and a few at a time, so that no compute goes to one that is then refused.
+
+## At small size, with real distance
+
+`bench/run regions` now runs the whole story on one machine, and [its page](../docs/benchmarks/cells.md#three-regions) has the figures. **The target is still missed.** Distance cost nothing in calm, and replacing every node refused none of 4,010 requests.
+
+- **The loss is the worst part.** The survivors get half as many conversations again, all of them in the stores, and the open streams come in the same second. The first run had 15 failed requests. The second had 10, with the rule that no resumed stream is shed. Their errors were not kept.
+- **Copies were often missing in the second run.** The displaced turns computed 11.7 times their never-seen tokens in the first 30 s, against 3.8 in the first run, whose loss came three minutes later. A copy is ordered once for each turn, so I suspect that the hurried warm-up's were lost. That was not traced.
+- **My first run was void.** `--store-blocks` is for all stores together, so they held less than the conversations, and even calm turns computed five times their new tokens.
+
+[Finding overloads sooner](finding-overloads.md) moves a loss's cost from the survivors to the displaced. This is one run of each, with no copies and no distance:
+
+| | Survivors refused | Their worst 30 s, at p90 | Displaced turns refused, where an ideal fleet refuses 18.2% |
+|---|--:|--:|--:|
+| Before | 4 | 1.7 s | 21.6% |
+| After | 0 | 1.1 s | 25.2% |
