@@ -76,6 +76,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [router-shedding](router-shedding.md) | Why did a busy router answer nobody? Its backlog lay where it could not see it |
 | [passing-load](passing-load.md) | How does a slow router get less? It tells its balancer a weight |
 | [taps](taps.md) | Must a stream's task run for each batch? No, the link's reader writes its middle |
+| [report-rounds](report-rounds.md) | What else wakes a router? Reports and lookups, which now come in rounds. Also why no lookup can be skipped |
 | [body-passes](body-passes.md) | How near is a body to one read and one hash? Each pass, and what became of it |
 | [builds](builds.md) | How is a release built? With thin link-time optimisation, and optionally a profile |
 | [router-resources](router-resources.md) | What else runs out? Connections and memory, which are now shared out by tenant |
@@ -126,6 +127,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [kv-plugin](kv-plugin.md) | How do vLLM's blocks reach the store? By a connector that verifies first. Its loads were **superseded** by [loading-in-pieces](loading-in-pieces.md) |
 | [loading-in-pieces](loading-in-pieces.md) | Must a long load stop the engine? No, its pieces go into vLLM's own prefix cache |
 | [kv-transfer](kv-transfer.md) | Can blocks move twice as fast as with the peers? No, the peers are already near plain TCP |
+| [host-tier](host-tier.md) | How does the store serve any kind of model? Behind vLLM's own host tier, which handles the layouts |
 
 ## The store
 
@@ -153,6 +155,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [catching-up](catching-up.md) | When may a router serve? Once it has heard a copy that has every confirmed command |
 | [migrate](migrate.md) | Who reads old formats? One command, after one stop, and no running node |
 | [limits](limits.md) | How does a limit hold across routers? One router decides for each tenant, and another keeps a copy |
+| [people](people.md) | How do 500 people share a tenant? A provider is one more key, and a day's budget uses a minute's machinery |
 | [usage-and-traces](usage-and-traces.md) | Who used what? Keys have names, a command sums the log, and routers export spans |
 
 ## Running a cluster
@@ -163,6 +166,11 @@ These are in order of time. Those from `admission` on describe today's design.
 | [link-security](link-security.md) | What does a link prove? A shared secret, by challenge and response, with TLS on offer |
 | [upgradable-wire](upgradable-wire.md) | How do two releases talk? Each struct and variant carries its length |
 | [chart](chart.md) | How does Helm make secrets that survive a rollback? By hooks that render only once |
+| [packaging](packaging.md) | What is a release? A static binary, and an image with little else |
+| [one-file](one-file.md) | How does a file configure a node? Its keys become flags |
+| [draining-a-worker](draining-a-worker.md) | Who enforces a drain? The worker, by an order in the ledger |
+| [slow-requests](slow-requests.md) | Why was a request slow? Its line in the log has the stages and the reasons |
+| [earlier-releases](earlier-releases.md) | The changelog up to c50942ea |
 | [monitoring](monitoring.md) | How does any router show an incident? Routers trade summaries every second |
 | [canaries](canaries.md) | Where does a version's share live? In the ledger |
 | [operating](operating.md) | What did a new operator run into? Faults in metrics, variables and manifests. It also lists every bound |

@@ -67,3 +67,13 @@ The unit tests of the six crates that use real time all passed twice, with stall
 - A bridge that wakes from a stall of over a second gives a frozen engine its time afresh. A stream then ended after 14 s.
 - Tests with a bound of a second or less, such as the 0.3 s beside a large tenants file.
 - A purge syncs each of the engines' folders in turn. With the late syncs that took over ten seconds, and five tests' commands exited with 1.
+
+## The other three failures of that CI run
+
+None came back in 40 runs each on starved cores or with slow syncs, apart from the page's test, which we did not try so. Their causes are therefore inferred from the code.
+
+| Test | Likely cause | Change |
+|---|---|---|
+| An odd worker is named | `redefine` waited for all nodes, then for its own disk, and then looked again. A worker that joined just then had not yet confirmed, so the command exited with 1 | The look that ends the wait is the result. A unit test has that order |
+| Cells fill gradually | A router that hears no other cell for 2.5 s takes the fleet to be idle, and fills at once | The test starts the worker once the routers have heard the others. It no longer covers a start of all three together |
+| A load report's outage | The test took five steady seconds for the timed step, which a slow warm-up can show too | It waits for `load` to say that it has warmed up |
