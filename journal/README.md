@@ -46,6 +46,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [slow-workers](slow-workers.md) | Why did a slow host keep its share? Its measure drifted back while it idled |
 | [link-grants](link-grants.md) | Why did long copies starve? Nothing bounded a link's whole queue |
 | [seat-grants](seat-grants.md) | How many streams may workers without CPU take? As many as keep their pace |
+| [finding-overloads](finding-overloads.md) | Why did shedding outlast a shortage? It began late, so routers find an overload sooner and tell each other |
 
 ## Deadlines and failover
 
@@ -200,6 +201,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [documents](documents.md) | Where did the documents of 0.2.0 disagree, or promise less than before? How each place was settled, and the bugs that stood as limits |
 | [set-aside](set-aside.md) | Which work after 0.2.0 was taken out again, and where is it? |
 | [tests](tests.md) | How do the tests stay quick? They run in parallel lanes |
+| [steady-tests](steady-tests.md) | Why do tests fail on a host that stalls, and which still do? |
 
 ## Results
 

@@ -49,7 +49,7 @@ That stricter rule at first reported eleven breaches. Three were traced, and eac
 
 Six planted flaws are each caught. At first one was not: saving while behind. It shows only when a router's ledger is moved away and its stamp stays, which no history did. That step was added.
 
-The model treats a link as one atomic step, so it says nothing about races inside one. The id checks themselves are in `node`, and are tested on real processes in `tests/test_identity.py`.
+The model treats a link as one atomic step, so it says nothing about races inside one. The id checks themselves are in `node`, and are tested on real processes in `tests/clusters/test_identity.py`.
 
 ## The crate
 

@@ -277,7 +277,7 @@ Two steps go the other way. `five-hogs` and `wait-longer` ask for more than the 
 
 ### Other changed checks
 
-Small made-up records in `tests/test_faults.py` lie on both sides of most excuses. The last two rows are from after 4998ff3.
+Small made-up records in `tests/routing/test_faults.py` lie on both sides of most excuses. The last two rows are from after 4998ff3.
 
 | The check said | In fact | Outcome |
 |---|---|---|
@@ -448,7 +448,7 @@ The harness leaves these out:
 | Five seconds | It sees the credit that `/explain` shows, and not that routing uses no more. It samples markers, and not every block. Wall clocks differ but never jump |
 | Ten seconds | It judges refusals for under half of the requests, since the rest are near a shortage or a fault of their router. It judges recovery within 3 s only with `--congested` |
 | Stored blocks | Power failures and folders of earlier releases. It counts blocks only while nothing is sent |
-| Engines | Live engines, engines without events, reserved seats, Messages and Responses through bridges, and the precedence of their streams. Several models, aliases, adapters, versions and windows have a fault test of their own, `tests/test_mixed_fleet.py` |
+| Engines | Live engines, engines without events, reserved seats, Messages and Responses through bridges, and the precedence of their streams. Several models, aliases, adapters, versions and windows have a fault test of their own, `tests/routing/test_mixed_fleet.py` |
 
 `bench/faults/mutants` shows that the checks can fail. It breaks one mechanism at a time in a scratch copy of the sources: failover,
 verification, leases, the tenant in keys, and the deadline. They give 38, 97, 256, 158 and 34 breaches of the promise that each keeps. With `--check` it only sees that the changes still apply.

@@ -26,4 +26,4 @@ Some templates print the date, so a sample has the day on which it was taken.
 
 **Left.** An engine that cannot tokenise confirms nothing. `--model-tokenizer` is then the operator's word, and so is `--tokenizer` while the cluster has had one model of engines.
 
-**Tests.** `tests/test_tokenizers.py`. Before the change all thirteen failed, eight of them with wrong ids or advice. [One window](one-window.md#what-was-run) has the live run.
+**Tests.** `tests/api/test_tokenizers.py`. Before the change all thirteen failed, eight of them with wrong ids or advice. [One window](one-window.md#what-was-run) has the live run.

@@ -51,7 +51,7 @@ rules about tools, a prefill. It was also wrong for SGLang, whose chat endpoint 
 At first we refused them on stand-ins too. But no field can change a stand-in's answer, and the docs promised to ignore them.
 So an unknown top-level field is refused only for engines.
 
-Each reader lists the fields that it knows. A list could name a field that nobody reads, so `tests/test_sdk_fields.py` walks the SDKs' types and sends pairs of
+Each reader lists the fields that it knows. A list could name a field that nobody reads, so `tests/api/test_sdk_fields.py` walks the SDKs' types and sends pairs of
 requests that differ in one thing. The engine must see a difference, or the 400 must name the thing, or the test's table must give a reason why it is harmless.
 
 Claude Code 2.1.358 and Codex 0.177.4, run against a scripted engine, settled what the types could not:

@@ -35,6 +35,6 @@ A racing job pins its memory twice. Once the budget is spent, a job stays on its
 
 No token was wrong, lost or repeated in 192 answers beside races, with either worker killed or frozen, stop strings and slow readers.
 
-But the tenant paid for every try: 5,000 tokens for a prompt of 2,500. The meter knew races only of engines. Now the first try to answer is paid (`tests/test_races.py`).
+But the tenant paid for every try: 5,000 tokens for a prompt of 2,500. The meter knew races only of engines. Now the first try to answer is paid (`tests/routing/test_races.py`).
 
 Streams, which a slow worker only slows, could also spend the budget that a request needed to keep its deadline. That was found by reading, and one try on real processes did not show it. A second 60 s is now kept for those that have lost half of theirs.

@@ -32,7 +32,7 @@ streams' events to count them. The cost was not measured.
 
 **Left.** The header of sources and a Messages stream's first usage go out before the engine has counted. Images are not counted: SGLang's `/tokenize` was not shown to expand them, and there was no live engine to check vLLM's.
 
-**Tests.** `tests/test_counts.py`.
+**Tests.** `tests/api/test_counts.py`.
 
 **Live.** With no tokeniser at the router, vLLM 0.32.0 and llama.cpp with SmolLM2 each gave 438 for `count_tokens` and 421 for `/tokenize`, as their answers' usage did. A stream that was cancelled after ten events was logged with 10 tokens. SGLang was not run.
 

@@ -59,4 +59,4 @@ Before the change, the same run on llama.cpp sent nearly all of those to the lar
 
 Claude Code said hello to a scripted SGLang with a window of 40,960. Its prompt had 19,871 tokens. Before, it printed "Prompt is too long". Now the engine got a limit of 21,089, and answered.
 
-SGLang was not run. Its scripted stand-in in `tests/test_windows.py` follows the source.
+SGLang was not run. Its scripted stand-in in `tests/models/test_windows.py` follows the source.

@@ -43,7 +43,7 @@ The one error that ends a bridge is a 400 before the first list, which is a wron
 
 A test expected a 403 for a second tenant once a pod that honoured salts had been replaced by one that did not. It gets a 503, because routers wait 15 minutes for what a stopped worker offered. The test now expects that, and checks what the engine saw.
 
-`tests/test_pods.py` passes against a scripted API server, and against a real one under the documented Role. No kubelet was involved, so the service account's token has not been tried.
+`tests/bridges/test_pods.py` passes against a scripted API server, and against a real one under the documented Role. No kubelet was involved, so the service account's token has not been tried.
 
 ## The rules in detail
 

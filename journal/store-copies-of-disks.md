@@ -37,7 +37,7 @@ A router that missed the original's whole last run, and meets the clone before i
 
 ## Tests
 
-`test_a_copy_under_the_same_name_does_not_confirm_for_its_original` and `test_two_running_stores_with_one_name_and_disk_do_not_confirm_for_each_other`, in `tests/test_members.py`. They make a clone by copying the files and then correcting the inode in the list.
+`test_a_copy_under_the_same_name_does_not_confirm_for_its_original` and `test_two_running_stores_with_one_name_and_disk_do_not_confirm_for_each_other`, in `tests/clusters/test_members.py`. They make a clone by copying the files and then correcting the inode in the list.
 
 ## A folder that is renamed under its store
 

@@ -38,7 +38,7 @@ So no cost shows. The second build also has cells, canaries and other speed work
 
 ## Found by an independent test (by a model)
 
-Each is fixed, with a test in `tests/test_usage.py`.
+Each is fixed, with a test in `tests/tenants/test_usage.py`.
 
 - **A key could be named with another key's text**, which the log then held. A name was checked only against its own key. It is now checked against all, once the whole file is read. The listing has only hashes, so each stretch of a name that is as long as some key is hashed. Names are nearly always shorter than keys, so that is free. A key of under eight bytes counts only as a whole name, or the key `a` would bar most names.
 - **`rotate` and `remove` could not find `[[tenants.NAME.keys]]`**, since they edit one heading's text at a time. Such a file is now edited whole. The entry's keys become a list, with their comments, because a key without a name cannot have a heading.

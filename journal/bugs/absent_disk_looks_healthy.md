@@ -8,6 +8,6 @@
 
 **Fix.** It withdraws its engines' blocks from the routers until the disk returns, and tells them of the absence, which degrades the cluster. A handover that leaves such blocks exits with 1.
 
-**Test.** `test_a_store_whose_engine_blocks_are_away_loses_their_credit_and_says_so` in `tests/test_store_handover.py`.
+**Test.** `test_a_store_whose_engine_blocks_are_away_loses_their_credit_and_says_so` in `tests/storage/test_store_handover.py`.
 
 **Cost.** The store announces its other blocks again when the disk goes. Routers of 0.2.0 pass over the report.

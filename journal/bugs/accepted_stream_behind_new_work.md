@@ -27,7 +27,7 @@ stream, and they would have to refuse new work in the one case and take it in th
 
 **Tests.** `an_accepted_answer_is_not_turned_away_from_memory_that_new_work_would_get` and
 `an_accepted_answer_stays_ahead_of_new_work_when_an_older_job_takes_over_its_blocks` in `worker/tests/waits.rs`. The
-third is expected to fail in `tests/test_waits.py`.
+third is expected to fail in `tests/routing/test_waits.py`.
 
 **Cost.** An accepted answer may take a worker past its fast memory by its own prompt, as it already could where the
 prompt was not held.

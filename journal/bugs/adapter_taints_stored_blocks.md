@@ -22,6 +22,6 @@ So a request waits for the other kind's answers to end, and is handed back to it
 **Given up.** Taking the model's print while an adapter writes was tried, and taken out because it [changed other answers](trial_taints_draining_bridges_answers.md).
 It also left a gap. The index -1 is the last slot for adapters, which with `--max-loras` over 1 may stay empty and harmless until any later request.
 
-**Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/test_plugin.py`, and `test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one`, whose case with a block size is expected to fail.
+**Test.** The case `--enable-lora` of `test_an_untested_engine_is_declined_by_name_and_serves_as_before` in `tests/storage/test_plugin.py`, and `test_an_engine_that_applies_an_adapter_to_its_whole_batch_gets_no_mixed_one`, whose case with a block size is expected to fail.
 
-**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/test_adapters.py.
+**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/models/test_adapters.py.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_adapters_slow_probe_keeps_no_request_for_its_model_out` is expected to fail.
 
-**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/test_adapters.py.
+**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/models/test_adapters.py.

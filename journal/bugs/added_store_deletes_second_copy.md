@@ -8,6 +8,6 @@
 
 **Fix.** A run is deleted only if every keeper has counted it.
 
-**Test.** `test_a_new_store_that_lacks_room_costs_no_copy` in `tests/test_store_copies.py`.
+**Test.** `test_a_new_store_that_lacks_room_costs_no_copy` in `tests/storage/test_store_copies.py`.
 
 **Cost.** None.

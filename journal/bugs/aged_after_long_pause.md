@@ -19,7 +19,7 @@ the pause and another from after it. So the router looks every 0.5 s whether suc
 At first being empty was enough. An independent test (by a model) then had a request refused after 12.8 s, since it had lain in the client's kernel behind a full window.
 No request is aged by more than the time since the last such moment before it was read, or else since the connection was opened.
 
-**Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` and the one after it in `tests/test_router_pauses.py`, and
+**Tests.** `test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it` and the one after it in `tests/routing/test_router_pauses.py`, and
 `requests_are_aged_only_until_the_router_has_caught_up` in `routing/stalls.rs`.
 
 **Cost.** A system call for each connection and for each request on one that was idle, several a second for each HTTP/2 connection, and an unsafe block. A body that was sent during

@@ -12,4 +12,4 @@
 The tester's case, with seats after 8.3 to 8.7 s, then passed in 4 of 4 runs, against 2 of 4. The test, with a seat after 8.8 s, still failed, probably since time counts only up to the reading before the one that shows a step.
 So it only narrows the gap. It also lets two readings come 50 ms apart, and the proofs that an engine is full, or that a request waits, rest on two that are 0.4 s apart.
 
-**Test.** `test_an_unstreamed_answer_that_is_seated_just_in_time_is_not_refused` in `tests/test_open_waits.py` is expected to fail.
+**Test.** `test_an_unstreamed_answer_that_is_seated_just_in_time_is_not_refused` in `tests/overload/test_open_waits.py` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** An address that ends in a bare colon is refused too. No request's path is touched.
 
-**Test.** `test_a_port_that_is_out_of_range_is_refused_and_not_taken_for_80` in `tests/test_slips.py`.
+**Test.** `test_a_port_that_is_out_of_range_is_refused_and_not_taken_for_80` in `tests/operations/test_slips.py`.
 
 **Beside it.** `purge` at a router of an earlier release said "not a router's answer", although that router had purged. It still exits with 1, since that answer lacks what a confirmation needs, and now says why.

@@ -10,6 +10,6 @@ burst was blamed at the next period.
 
 **Fix.** Batch work has a queue of its own for this purpose. Nothing changes without batch tenants.
 
-**Test.** `test_a_backlog_of_batch_work_does_not_get_an_interactive_burst_shed` in `tests/test_shedding.py`.
+**Test.** `test_a_backlog_of_batch_work_does_not_get_an_interactive_burst_shed` in `tests/overload/test_shedding.py`.
 
 **Cost.** Each of the two queues has to grow by 24 requests before it is shed.

@@ -8,6 +8,6 @@
 
 **Fix.** The time for which such work has had the lane counts too, as long as there is any left before it.
 
-**Test.** `test_a_batch_job_leaves_a_worker_that_one_session_keeps_busy` in `tests/test_moves.py`.
+**Test.** `test_a_batch_job_leaves_a_worker_that_one_session_keeps_busy` in `tests/routing/test_moves.py`.
 
 **Cost.** A search every 0.5 s for each such job.

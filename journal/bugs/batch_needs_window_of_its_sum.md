@@ -11,4 +11,4 @@ For texts without `--tokenizer`, the sum now covers part of the guess's error. W
 
 **Test.** `test_a_batch_takes_a_window_that_holds_each_of_its_prompts`, which is expected to fail.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

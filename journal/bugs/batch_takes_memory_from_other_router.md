@@ -8,6 +8,6 @@
 
 **Fix.** [Routers' reports](tenant_at_one_router_loses_share.md) hold the blocks of the interactive requests that found no room in the last second. A batch job goes only to a worker on which it leaves that many free.
 
-**Test.** `test_batch_work_takes_no_memory_that_interactive_work_awaits_at_another_router` in `tests/test_fairness.py`.
+**Test.** `test_batch_work_takes_no_memory_that_interactive_work_awaits_at_another_router` in `tests/overload/test_fairness.py`.
 
 **Cost.** That memory can stay unused for a second after the last interactive request has found room.

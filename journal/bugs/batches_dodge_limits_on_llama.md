@@ -8,6 +8,6 @@
 
 **Fix.** With limits or a log, a batch is refused on llama.cpp. That alone missed an engine that does not say what it is. There the response is refused if it proves the undercount. A stream, or answers that stop early, prove nothing, and pass.
 
-**Test.** `test_a_batch_that_the_engine_would_not_count_is_refused` and the test after it, in `tests/test_accounts.py`.
+**Test.** `test_a_batch_that_the_engine_would_not_count_is_refused` and the test after it, in `tests/tenants/test_accounts.py`.
 
 **Cost.** Such clients must send a request for each answer.

@@ -10,6 +10,6 @@ begun in place behind ordinary requests.
 
 **Fix.** That now holds only for the long jobs of a blamed tenant, which were the ones that hopped.
 
-**Test.** `test_a_batch_job_that_has_begun_leaves_a_worker_that_a_long_prompt_takes` in `tests/test_moves.py`.
+**Test.** `test_a_batch_job_that_has_begun_leaves_a_worker_that_a_long_prompt_takes` in `tests/routing/test_moves.py`.
 
 **Cost.** What a batch job had computed is read from the store, or computed again by a worker that was nearly idle.

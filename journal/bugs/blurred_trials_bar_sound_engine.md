@@ -13,6 +13,6 @@ The engine's own record of the prompts showed it: the first trial of a name fail
 **What failed.** The first fix was made by reading alone. It stopped counting attempts whose last hit was hidden, which was a real but rare way to the same verdict, and it stays.
 The test failed as often after it (3 of 132) as before (1 of 48).
 
-**Tests.** The two in `tests/test_isolation.py` that begin with `test_counters_prove_an_engine_whose_other_clients_hide`.
+**Tests.** The two in `tests/tenants/test_isolation.py` that begin with `test_counters_prove_an_engine_whose_other_clients_hide`.
 
 **Cost.** An engine that gives no hits in its answers, and is always busy with other clients, is ready about 4 s later.

@@ -8,6 +8,6 @@
 
 **Fix.** Pages and probes keep connections of their own, and wait for one while the process can open no file. A request that gets no connection goes back to its router, as before.
 
-**Test.** The two tests of a bridge that can open no file, in `tests/test_bridge_troubles.py`.
+**Test.** The two tests of a bridge that can open no file, in `tests/bridges/test_bridge_troubles.py`.
 
 **Cost.** Up to two more connections for each engine. If an engine closes those while no file can be opened, it seems frozen until one can.

@@ -10,4 +10,4 @@
 
 **Cost.** A cluster counts as degraded while its bridges are part-way through a change of the secret. No request's path is touched.
 
-**Test.** `test_a_bridge_with_another_block_secret_is_named_and_one_with_none_is_not` in `tests/test_plugin.py`.
+**Test.** `test_a_bridge_with_another_block_secret_is_named_and_one_with_none_is_not` in `tests/storage/test_plugin.py`.

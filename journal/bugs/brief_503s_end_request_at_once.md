@@ -10,4 +10,4 @@
 
 **Cost.** A request that every engine turns down is sent more often, and its client waits through up to 6.5 s of pauses for the 503. It was timed only [together with the other fixes](../cost-of-fixes.md).
 
-**Test.** `test_a_request_that_each_of_four_engines_turns_down_once_is_answered` in tests/test_places.py.
+**Test.** `test_a_request_that_each_of_four_engines_turns_down_once_is_answered` in tests/bridges/test_places.py.

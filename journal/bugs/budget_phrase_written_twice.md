@@ -8,6 +8,6 @@
 
 **Fix.** The engine is first allowed a single token at the place. If it writes another, it is forcing, and the answer is repeated from its start.
 
-**Test.** `tests/test_seams.py`.
+**Test.** `tests/bridges/test_seams.py`.
 
 **Cost.** A sampled stream that is cut within the phrase usually ends in an error.

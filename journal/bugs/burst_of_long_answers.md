@@ -15,6 +15,6 @@
 - Charging `max_tokens` in advance keeps the second within its limit. But the first gets 429s after it has used 30 tokens.
 - Holding a request for up to 6 s while its `max_tokens` does not fit, and then judging it by the mean, fails both. The second still passes its limit once the hold ends, and the first's requests cannot run together. No hold can be long enough, since an answer may take longer than the 10 s in which the held request must begin.
 
-**Test.** `test_a_burst_of_long_answers_stays_within_the_limit` in `tests/test_accounts.py`. Its case with answers that ended by themselves is expected to fail. The next test is the first tenant, which any fix must still serve.
+**Test.** `test_a_burst_of_long_answers_stays_within_the_limit` in `tests/tenants/test_accounts.py`. Its case with answers that ended by themselves is expected to fail. The next test is the first tenant, which any fix must still serve.
 
 **Cost.** A tenant whose answers have all been cut short is estimated at its `max_tokens`, up to 2,048.

@@ -20,7 +20,7 @@ and was repeated only after a health check that returned an error.
   before they hear of it, and no test could show a leak there.
 - A trial that proves nothing leaves a pass standing. A leak that is found after a pass bars every tenant, since the cache then holds the others' prompts.
 
-**Tests.** `tests/test_isolation.py`, and those of `core/engine/isolation.rs`.
+**Tests.** `tests/tenants/test_isolation.py`, and those of `core/engine/isolation.rs`.
 
 **Cost.** A trial computes 1,800 tokens where it computed 1,200 at first and 600 later. After a silence an engine serves only once it has passed again. A bridge opens a
 connection to its engine every 1.5 s.

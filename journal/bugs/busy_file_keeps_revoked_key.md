@@ -17,4 +17,4 @@ reading was the last good one. A blank file is now looked at for up to 180 ms.
 **Cost.** Two looks at the clock for each request.
 
 **Tests.** `test_a_key_is_revoked_while_the_file_keeps_changing` and `test_a_router_that_wakes_reads_its_file_before_it_checks_a_key` in
-`tests/test_tenants.py`.
+`tests/tenants/test_tenants.py`.

@@ -10,6 +10,6 @@
 
 **Given up, for other engines.** With every folder gone and a new process, a bridge sees just what it sees at a first start, where `up --engines` must be enough. A known prompt cannot be left in the cache as a sign: looking for it stores it, so sibling engines would bar each other, and it may be evicted before the tenant's prompts are.
 
-**Test.** `test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost` in tests/test_pods.py. One in tests/test_open_histories.py is expected to fail.
+**Test.** `test_a_cache_behind_pods_keeps_its_tenant_when_the_pods_and_every_ledger_are_lost` in tests/bridges/test_pods.py. One in tests/test_open_histories.py is expected to fail.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/tenants/test_engine_owners.py.

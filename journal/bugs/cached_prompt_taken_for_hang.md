@@ -10,4 +10,4 @@
 
 **Cost.** If such an engine does hang with a cached prompt, that looks like an answer, and can be kept for up to five minutes. The work is in the bridge, which was [not timed](../cost-of-fixes.md).
 
-**Test.** `test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept` in tests/test_places.py.
+**Test.** `test_an_unstreamed_answer_to_a_cached_prompt_in_an_engines_only_seat_is_kept` in tests/bridges/test_places.py.

@@ -17,7 +17,7 @@ After a second without a reply, or an error, the token's spelling now decides. A
 
 **Tried.** Asking for a stream and gathering it was undone: see [gathered_stream_garbles_answers](gathered_stream_garbles_answers.md).
 
-**Test.** `tests/test_cut_calls.py`. On live vLLM with `qwen3_coder` and `hermes`, cuts at both limits gave `length`, an answer that a pause had aborted was made again, and a whole response had the same bytes as the engine's own.
+**Test.** `tests/api/test_cut_calls.py`. On live vLLM with `qwen3_coder` and `hermes`, cuts at both limits gave `length`, an answer that a pause had aborted was made again, and a whole response had the same bytes as the engine's own.
 
 **Cost.** The engine writes the prompt's ids, about 6 bytes each, for unstreamed chats with tools. One step of the model for a bridge's first call, and one for each cut call.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The draw is among the engines that list the name, and a session leaves a version that has no window large enough.
 
-**Tests.** `a_session_leaves_its_version_for_an_adapter_or_a_window_that_only_another_has`, and `tests/test_mixed_fleet.py`.
+**Tests.** `a_session_leaves_its_version_for_an_adapter_or_a_window_that_only_another_has`, and `tests/routing/test_mixed_fleet.py`.
 
 **Cost.** A session that outgrows its version's window changes weights, and starts with a cold cache.

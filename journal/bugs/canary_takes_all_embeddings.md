@@ -8,7 +8,7 @@
 
 **Fix.** `naming::needs` now reads the session header for every endpoint. Without one, the session is a hash of the tenant and the body. An infill with other files goes by those, so that an editor keeps its cache.
 
-**Test.** `test_every_kind_of_request_is_divided_by_the_shares`, in `tests/test_version_draws.py`.
+**Test.** `test_every_kind_of_request_is_divided_by_the_shares`, in `tests/models/test_version_draws.py`.
 
 **Cost.** One hash of each such body.
 

@@ -16,4 +16,4 @@
 **Rejected.** Telling other cells of each engine's tenant, version and window would spare the detours, and the refusal that each one logs. But the first router would have to tokenise,
 and what cells tell each other would grow with their tenants. Passing on lost peers' addresses would bring back a cell that had just been forgotten.
 
-**Test.** `tests/test_cell_differences.py`.
+**Test.** `tests/cells/test_cell_differences.py`.

@@ -11,7 +11,7 @@ was firm even where no drain could meet it.
 **Fix.** A request also keeps twice its own service time. The worker knows how long its answers have left, and reports a claim as firm
 only if it might fit beside those that outlast a drain. The claiming router goes by that report too.
 
-**Tests.** `test_a_claim_on_memory_does_not_get_a_prompt_refused_that_fits` in `tests/test_waits.py`, and
+**Tests.** `test_a_claim_on_memory_does_not_get_a_prompt_refused_that_fits` in `tests/routing/test_waits.py`, and
 `a_prompt_keeps_half_of_the_deadline_and_time_for_its_own_compute_from_a_claim` in `routing/tests/waits.rs`.
 
 **Cost.** Prompts with over 2.3 s to compute never wait for a claim, so a stream of them can keep a worker from draining. A claimer that

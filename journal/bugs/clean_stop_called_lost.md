@@ -8,6 +8,6 @@
 
 **Fix.** A node says it on every later link too, and turning a worker away counts as planned.
 
-**Test.** `test_a_worker_that_drains_while_a_router_restarts_is_not_lost` and the test after it, in `tests/test_monitoring.py`.
+**Test.** `test_a_worker_that_drains_while_a_router_restarts_is_not_lost` and the test after it, in `tests/operations/test_monitoring.py`.
 
 **Cost.** None.

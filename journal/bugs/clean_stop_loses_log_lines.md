@@ -8,6 +8,6 @@
 
 **Fix.** An answer's line waits 0.1 s at most for other workers, and then takes their last counts. Other lines still wait for the final count, but a router that stops settles them with what it has.
 
-**Test.** `test_a_router_that_stops_logs_the_requests_that_a_paused_worker_had` in `tests/test_accounts.py`.
+**Test.** `test_a_router_that_stops_logs_the_requests_that_a_paused_worker_had` in `tests/tenants/test_accounts.py`.
 
 **Cost.** An answer that has left a silent worker ends 0.1 s later, if there is a log.

@@ -1,6 +1,6 @@
 # A removal of over 1,024 names at once misses a late store
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** a model, as the price of [the fix for a stall](removing_idle_tenants_stalls_cluster.md), which says how it shows and what was tried.
 

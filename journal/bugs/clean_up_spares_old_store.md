@@ -1,6 +1,6 @@
 # A large clean-up missed an earlier release's store that joined later
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** an independent test of the fixes to tenants (by a model). It came with [the fix for a stall](removing_idle_tenants_stalls_cluster.md).
 

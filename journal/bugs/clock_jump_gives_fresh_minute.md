@@ -8,6 +8,6 @@
 
 **Fix.** The file names the host's boot and the time since, which are used while the boot is the same. After a reboot there is only the wall clock.
 
-**Test.** `test_a_step_of_the_wall_clock_across_a_restart_gives_no_fresh_minute` in `tests/test_accounts.py`.
+**Test.** `test_a_step_of_the_wall_clock_across_a_restart_gives_no_fresh_minute` in `tests/tenants/test_accounts.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Rejected.** Keeping every call. The others can begin again anywhere, and would then be computed twice.
 
-**Tests.** `tests/test_cell_relinking.py`.
+**Tests.** `tests/cells/test_cell_relinking.py`.
 
 **Cost.** A home holds a copy of up to one window of each such stream. If either router has died, the other finds that out after 9 s: the client gets its error that much later, or the engine goes on that much longer. Both routers must be newer than 0.2.0.

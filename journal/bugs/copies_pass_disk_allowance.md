@@ -8,7 +8,7 @@
 
 **Fix.** Copies of files take only free room. Reading the folder again starts the same settling as a new list. A default size is worked out anew each time, from what the store holds once it has sent away what belongs elsewhere.
 
-**Test.** `copies_of_files_stay_within_the_size` in `crates/server/src/store/tests/shortage.rs`, `test_a_store_that_takes_files_back_returns_to_its_size` in `tests/test_store_handover.py`, and `a_default_size_follows_what_was_found_down_as_well_as_up` in the catalog's tests.
+**Test.** `copies_of_files_stay_within_the_size` in `crates/server/src/store/tests/shortage.rs`, `test_a_store_that_takes_files_back_returns_to_its_size` in `tests/storage/test_store_handover.py`, and `a_default_size_follows_what_was_found_down_as_well_as_up` in the catalog's tests.
 
 **Cost.** A full store takes no copies of engines' blocks, so those of a restarting store miss while it is down.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A store that keeps copies also asks the others for a partial chunk of which it has nothing.
 
-**Test.** `test_a_partial_chunk_is_read_from_a_copy_that_is_not_at_its_home` in `tests/test_store_copies.py`.
+**Test.** `test_a_partial_chunk_is_read_from_a_copy_that_is_not_at_its_home` in `tests/storage/test_store_copies.py`.
 
 **Cost.** With copies, each such miss costs a small message to every other store, and is answered up to a second later if one of them is silent.
 

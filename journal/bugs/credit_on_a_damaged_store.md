@@ -1,6 +1,6 @@
 # A store kept its credit for records that had been overwritten
 
-**Given up.** Its test in `tests/test_open_stores.py` is expected to fail.
+**Given up.** Its test in `tests/storage/test_open_stores.py` is expected to fail.
 
 **Found by** reading the source (by a model), and then reproduced.
 

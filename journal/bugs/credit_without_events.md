@@ -1,6 +1,6 @@
 # Credit outlasts five seconds where nothing tells of an eviction
 
-**Given up.** An engine without events sends the same bytes whether or not it has evicted a prompt, and asking for the prompt caches it again. So credit can end in time only by ending for held prompts too. Its test in `tests/test_open_stores.py` is expected to fail.
+**Given up.** An engine without events sends the same bytes whether or not it has evicted a prompt, and asking for the prompt caches it again. So credit can end in time only by ending for held prompts too. Its test in `tests/storage/test_open_stores.py` is expected to fail.
 
 **Found by** reading the source (by a model), and then reproduced. One case is fixed, and three are open. Each costs a recompute, and never a wrong answer.
 

@@ -10,7 +10,7 @@
 | Two aborts gave 502 | An abort counted as a failure | It counts as a 503 |
 | A client heard nothing during a prompt of 25 s | Keep-alives were dropped until the first token | They pass once the prompt has been computed for 10 s, and while it still is |
 
-**Test.** `tests/test_engine_streams.py`, and the parser's own, which cuts each framing at every length.
+**Test.** `tests/bridges/test_engine_streams.py`, and the parser's own, which cuts each framing at every length.
 
 **Cost.** A stream whose first tokens a parser hides gets its status up to 5 s later. An engine's only 503 costs 0.5 s if there is no other engine.
 

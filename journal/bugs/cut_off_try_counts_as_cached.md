@@ -8,7 +8,7 @@
 
 **Fix.** Once a stand-in has fallen silent or lost its link, only what was cached or in flight before the first try counts as a hit, unless [the hits end within the next chunk](lost_worker_bills_true_hits.md).
 
-**Test.** The first test of `tests/test_late_charges.py`.
+**Test.** The first test of `tests/tenants/test_late_charges.py`.
 
 **Cost.** Such a request is charged for blocks that another computed meanwhile, or that the router had not yet heard of.
 

@@ -6,4 +6,4 @@
 
 **Fix.** Such a response must be whole JSON, or another engine is asked. Those with a length or chunks need no such check, and a stream must end in `[DONE]` anyway.
 
-**Test.** `tests/test_engine_framing.py`.
+**Test.** `tests/bridges/test_engine_framing.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It returns an error, so a router or bridge exits and leaves the file alone. A caller must ask to go on without a file, which is then kept as `NAME.damaged`. A store does so, since routers give it a sound ledger before any work. So do the last minute's usage, and founder.json, whose absence already means "unknown".
 
-**Tests.** tests/test_records.py.
+**Tests.** tests/clusters/test_records.py.
 
 **Cost.** A router with a damaged ledger stays down until the operator acts, even if others have a sound copy. To wait for one, it would have to tell such a copy from an empty one of a node that has just started.

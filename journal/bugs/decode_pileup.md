@@ -16,7 +16,7 @@
 - A hit on that half also shows that this is the process that passed, so the proof is left out. After a miss it runs as before.
 - Turns that share the engine with a trial's prompt teach no rate.
 
-**Tests.** `test_early_repeats_compute_only_half_of_the_bait_beside_clients_answers` in `tests/test_trials.py` fails without the fix. The two after it show that a repeat still
+**Tests.** `test_early_repeats_compute_only_half_of_the_bait_beside_clients_answers` in `tests/tenants/test_trials.py` fails without the fix. The two after it show that a repeat still
 finds what it did. `a_turn_beside_a_trials_prompt_does_not_make_the_engine_seem_slow` is among the queue's tests.
 
 **Cost.** An early repeat computes 4,816 tokens instead of 11,400, and the first trial up to 14,352 more. A slow engine joins later by up to half a bait's time. A late cache

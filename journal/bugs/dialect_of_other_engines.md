@@ -12,6 +12,6 @@ Most requests read alike to all. Any budget counts as asked for.
 
 **Rejected.** Keeping every converted request to one kind would leave the others idle.
 
-**Tests.** `tests/test_dialects.py`.
+**Tests.** `tests/api/test_dialects.py`.
 
 **Cost.** A model with several kinds of engine has each converted body written once for each.

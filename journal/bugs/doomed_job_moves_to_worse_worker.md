@@ -12,7 +12,7 @@
 
 **Rejected.** Putting the first bet off. Where the shortage lasts, the job needs that time on a neighbour that stalls a little.
 
-**Tests.** `test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall` in `tests/test_moves.py`, and `a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_stall`.
+**Tests.** `test_a_prompt_stays_through_a_passing_shortage_if_the_other_workers_stall` in `tests/routing/test_moves.py`, and `a_prompt_that_has_moved_in_vain_prefers_a_mild_shortage_to_a_worker_that_may_stall`.
 
 **Cost.** The first bet still costs up to 4.5 s. If a mild shortage lasts and that bet is lost, the job [does not try a third worker](lost_bet_shuns_sound_worker.md) whose link merely has jitter.
 

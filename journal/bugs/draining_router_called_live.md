@@ -8,6 +8,6 @@
 
 **Fix.** It notes that at the signal, and is then not ready.
 
-**Test.** `test_a_draining_router_is_called_so_and_is_not_ready` in `tests/test_monitoring.py`.
+**Test.** `test_a_draining_router_is_called_so_and_is_not_ready` in `tests/operations/test_monitoring.py`.
 
 **Cost.** `status` exits with 1 while a router that it asks drains.

@@ -8,4 +8,4 @@
 
 **Fix.** They have a table of their own, which every folder keeps. Each definition still has a copy for nodes of 0.2.0.
 
-**Test.** `test_a_rollback_outlasts_a_restart_of_all` in `tests/test_members.py`.
+**Test.** `test_a_rollback_outlasts_a_restart_of_all` in `tests/clusters/test_members.py`.

@@ -10,7 +10,7 @@
 
 **Other tables,** by vLLM 0.32's source. Without a `uuid`, the key is a hash of the content and of the request's processing options. An image's EXIF id counts only as a Python object, which no file can hold. `ec_transfer_params`, `kv_transfer_params`, `request_id` and `session_id` were removed already. The download cache, which `VLLM_MEDIA_CACHE` turns on, goes by the whole URL.
 
-**Tests.** tests/test_media_ids.py, and those of bridge/src/scrub.rs.
+**Tests.** tests/tenants/test_media_ids.py, and those of bridge/src/scrub.rs.
 
 **Cost.** Three byte searches over each field of an embedding or ranking.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A router begins no cache before a worker has joined it, so a refusal leaves no rival for the store to back.
 
-**Test.** `test_a_new_router_with_an_empty_first_store_leaves_caches_warm` in `tests/test_holders.py`.
+**Test.** `test_a_new_router_with_an_empty_first_store_leaves_caches_warm` in `tests/tenants/test_holders.py`.
 
 **Cost.** None. Such a request is refused anyway.

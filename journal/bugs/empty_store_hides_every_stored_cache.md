@@ -11,4 +11,4 @@ A record for each would grow with every key that anyone sends.
 
 **Cost.** 128 bytes for each origin. A tenant that shares its lot with one that was served meanwhile still goes cold.
 
-**Test.** In `tests/test_holders.py`.
+**Test.** In `tests/tenants/test_holders.py`.

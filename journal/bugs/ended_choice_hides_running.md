@@ -10,4 +10,4 @@
 
 **Cost.** That of [the rule](who_waits_in_an_engine.md): probes of one token, and requests in doubt that wait late. One that the counts only may include is kept through a slow step too. The work is in the bridge, which was [not timed](../cost-of-fixes.md).
 
-**Test.** `test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended` in tests/test_places.py.
+**Test.** `test_an_unstreamed_answer_outlives_a_slow_step_beside_a_choice_that_has_ended` in tests/bridges/test_places.py.

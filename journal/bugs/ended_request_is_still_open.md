@@ -16,6 +16,6 @@
 
 Having the arbiter hear from every router before each refusal. That costs nothing for answers, but a message to every router for each request of a flood, and a deferred verdict races with the question's withdrawal.
 
-**Test.** `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds`, `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/test_accounts.py`.
+**Test.** `test_a_paused_arbiter_keeps_no_stream_silent_for_ten_seconds`, `test_a_client_that_sends_one_request_at_a_time_keeps_a_limit_of_one` and `test_what_an_answer_left_of_its_estimate_is_free_for_the_next_request`, in `tests/tenants/test_accounts.py`.
 
 **Cost.** One more round trip to the arbiter before the last byte, only for tenants with `open_requests` or a refund. The routers' link has a new call and reply.

@@ -8,6 +8,6 @@
 
 **Fix.** A relayed error gets the cause that a translated one has, and counting stops at the error event.
 
-**Test.** `test_an_engines_error_is_logged_with_its_cause_and_as_no_token` in `tests/test_accounts.py`.
+**Test.** `test_an_engines_error_is_logged_with_its_cause_and_as_no_token` in `tests/tenants/test_accounts.py`.
 
 **Cost.** None.

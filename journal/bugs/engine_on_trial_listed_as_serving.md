@@ -8,6 +8,6 @@
 
 **Fix.** Both use one rule, and `/engines` says `joined` until the trial ends. Readiness is as before.
 
-**Test.** `test_an_engine_is_not_listed_as_serving_while_it_is_tried_again` in `tests/test_trials.py`.
+**Test.** `test_an_engine_is_not_listed_as_serving_while_it_is_tried_again` in `tests/tenants/test_trials.py`.
 
 **Cost.** None. One test had waited for `serving` of an engine that ends up barred. It now asks both during that trial and after it.

@@ -9,7 +9,7 @@
 **Fix.** `bridge/events/zmtp.rs` speaks the little of ZMTP that a subscriber and a dealer need. A message has at most 32 MiB and eight frames, memory is taken as bytes arrive, a greeting has one
 second, and four publishers are served at once. A bridge refuses to listen beyond loopback, since no engine can prove who it is.
 
-**Tests.** The last three of `tests/test_isolation.py`. The other tests of bridges run this code against libzmq and the `zeromq` crate.
+**Tests.** The last three of `tests/tenants/test_isolation.py`. The other tests of bridges run this code against libzmq and the `zeromq` crate.
 
 **Cost.** An engine on another host must listen, and its bridge connect.
 

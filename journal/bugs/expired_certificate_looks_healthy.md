@@ -8,6 +8,6 @@
 
 **Fix.** A thread reads them every second, for links and for clients, and keeps the last sound set. Any node logs an expiry, and a router's degrades health. Workers and stores do not tell routers of theirs.
 
-**Test.** `tests/test_renewal.py`.
+**Test.** `tests/clusters/test_renewal.py`.
 
 **Cost.** One thread for each certificate. A change of authority takes effect at once, so nodes must trust the new one first.

@@ -8,6 +8,6 @@
 
 **Fix.** A stream's error sets it too.
 
-**Test.** `test_a_stream_that_fails_is_logged_with_its_cause` in `tests/test_accounts.py`.
+**Test.** `test_a_stream_that_fails_is_logged_with_its_cause` in `tests/tenants/test_accounts.py`.
 
 **Cost.** None.

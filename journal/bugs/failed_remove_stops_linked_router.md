@@ -8,6 +8,6 @@
 
 **Fix.** The command touches the file once it has made room. A router that has found all of the links does not need that.
 
-**Test.** `test_a_linked_file_is_sound_after_a_removal_that_reached_no_router` in `tests/test_tenants_file.py`.
+**Test.** `test_a_linked_file_is_sound_after_a_removal_that_reached_no_router` in `tests/tenants/test_tenants_file.py`.
 
 **Cost.** A failed removal changes the file's time.

@@ -16,4 +16,4 @@ A removal names a holder, and not a time, so it has no order to get wrong.
 **Cost.** A cache that was begun after a purge by a router that had not heard of it is erased when it does. A purged name costs every node
 about 400 bytes for good.
 
-**Tests.** `test_a_purge_ends_a_cache_that_its_router_had_not_heard_of` in `tests/test_purges.py`, and `crates/core/src/ledger/tests/faults.rs`.
+**Tests.** `test_a_purge_ends_a_cache_that_its_router_had_not_heard_of` in `tests/clusters/test_purges.py`, and `crates/core/src/ledger/tests/faults.rs`.

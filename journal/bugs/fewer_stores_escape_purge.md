@@ -10,7 +10,7 @@
 
 **A bug that it caused.** At first all stores shared the size that was given, so the one in use shrank and evicted three quarters of its blocks. An independent test (by a model) found that. Those that were asked for now share it, and the others get their part of it on top.
 
-**Test.** `test_a_purge_reaches_the_store_that_a_smaller_up_would_leave_out` in `tests/test_folders.py`.
+**Test.** `test_a_purge_reaches_the_store_that_a_smaller_up_would_leave_out` in `tests/clusters/test_folders.py`.
 
 **Cost.** To have fewer stores, and no more disk in use than was given, an operator must delete the last folders.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Routers that have a tenants file always link.
 
-**Test.** `test_a_files_first_limit_is_shared_from_its_first_request` in `tests/test_accounts.py`.
+**Test.** `test_a_files_first_limit_is_shared_from_its_first_request` in `tests/tenants/test_accounts.py`.
 
 **Cost.** Four greetings a second on each link, also when no tenant has a limit.

@@ -8,4 +8,4 @@
 
 **Fix.** 6589fc3 hid the symptom from the test, and still walked every name. Now a review looks only at names whose entries in the ledger have changed, and the roster is kept in shared shards, so a copy costs nothing.
 
-**Test.** `test_one_tenants_first_request_holds_up_no_other_beside_a_large_file` in `tests/test_large_ledger.py`. It fails only before 6589fc3. The seeded tests of the ledger run the new review.
+**Test.** `test_one_tenants_first_request_holds_up_no_other_beside_a_large_file` in `tests/clusters/test_large_ledger.py`. It fails only before 6589fc3. The seeded tests of the ledger run the new review.

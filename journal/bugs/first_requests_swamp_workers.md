@@ -11,4 +11,4 @@ A worker did that on the thread that takes its orders. Routers and stores also w
 
 **Cost.** With 50,000 tenants or more, a change reaches the disk up to a second later, and a purge takes that much longer to be confirmed.
 
-**Test.** `test_many_tenants_first_requests_get_nobody_refused` in `tests/test_large_ledger.py`.
+**Test.** `test_many_tenants_first_requests_get_nobody_refused` in `tests/clusters/test_large_ledger.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** Seven or more prompts for each run of such an engine. Timing misses a cache that saves under a fifth of a long prompt's time. Like a count of zero, the trial [says nothing of a cache behind the engine](cache_behind_outlives_every_record.md) that is written late.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/tenants/test_engine_owners.py.

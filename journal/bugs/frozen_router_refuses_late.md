@@ -12,6 +12,6 @@ frozen from just after it takes a request until after the ten seconds, it could 
 But until the freeze, that history is the same as one with no fault, in which a refusal is a breach. So clients need a
 timeout too.
 
-**Tests.** `test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time` in `tests/test_waits.py` is expected to fail.
+**Tests.** `test_a_router_that_gets_no_cpu_at_a_deadline_refuses_in_time` in `tests/routing/test_waits.py` is expected to fail.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The whole line is kept, and its written part is overwritten with spaces that join the line before. Truncating could remove another router's lines, so it is only the last resort. A file lock was ruled out: a paused router that held it would stop the others' logs.
 
-**Test.** `test_a_write_that_is_cut_short_tears_no_line` in `tests/test_accounts.py`.
+**Test.** `test_a_write_that_is_cut_short_tears_no_line` in `tests/tenants/test_accounts.py`.
 
 **Cost.** A program that follows the file may see the part before it is overwritten.

@@ -8,6 +8,6 @@
 
 **Fix.** The copy is made just before the ledger is written over, which already waits for room in the background.
 
-**Test.** `test_an_upgraded_store_serves_although_it_cannot_copy_its_earlier_ledger` in `tests/test_store_releases.py`.
+**Test.** `test_an_upgraded_store_serves_although_it_cannot_copy_its_earlier_ledger` in `tests/storage/test_store_releases.py`.
 
 **Cost.** Each save of the ledger first reads the file's opening.

@@ -13,6 +13,6 @@ Reading newer sources showed that vLLM 0.33 to 0.36 say `tool_calls` only of an 
 
 **Considered.** Taking the token that the template prints after an answer needs no seat, but it need not be the one at which the engine stops.
 
-**Tests.** `tests/test_end_token.py`.
+**Tests.** `tests/api/test_end_token.py`.
 
 **Cost.** One `GET /version` for each unstreamed answer with calls, until the end token is known.

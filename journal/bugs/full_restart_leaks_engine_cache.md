@@ -1,6 +1,6 @@
 # After a full restart, an engine served a former holder's and a purged tenant's blocks
 
-**Closed** by [declared identity](../identity.md). Every request to an engine is salted with the ledger's nonce, with or without a key. `tests/test_purges.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every request to an engine is salted with the ledger's nonce, with or without a key. `tests/clusters/test_purges.py` tests it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model).
 
@@ -23,4 +23,4 @@ copy is lost, every cache starts cold. Each router draws a nonce, and where seve
 
 **Cost.** Losing every ledger now empties engines' caches. One surviving node of any role is enough to keep them.
 
-**Test.** `test_an_engine_keeps_no_purged_block_within_reach_when_every_ledger_is_lost` in `tests/test_purges.py`.
+**Test.** `test_an_engine_keeps_no_purged_block_within_reach_when_every_ledger_is_lost` in `tests/clusters/test_purges.py`.

@@ -1,6 +1,6 @@
 # The seeded histories fail beyond their usual seeds
 
-**Closed** by [declared identity](../identity.md). Other keys give another id, and an entry that reads exactly as before is that tenant again, which is now the documented rule. `test_other_keys_never_reach_a_cache_whatever_a_router_saw` in `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Other keys give another id, and an entry that reads exactly as before is that tenant again, which is now the documented rule. `test_other_keys_never_reach_a_cache_whatever_a_router_saw` in `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** running twelve times as many seeds, 39,600 in all.
 
@@ -78,5 +78,5 @@ Tests demand the cache in both, and the routers are told the same, so nothing wa
 
 **Cost.** That of [the trail of claims](../holders-trail.md). The later attempts changed nothing.
 
-**Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.
+**Tests.** `test_a_key_that_was_revoked_before_the_first_request_is_a_strangers` (kind 1) and `test_a_stale_file_does_not_turn_a_hand_over_into_a_rotation` (kind 4) in `tests/tenants/test_holders.py`, and `crates/core/src/ledger/tests/faults.rs`, where `LEDGER_SEEDS=12` runs twelve times as many seeds.
 Three are expected to fail under this name: seed 4145 there, and one for each kind in `lags.rs`.

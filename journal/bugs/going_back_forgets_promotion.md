@@ -8,6 +8,6 @@
 
 **Fix.** A router takes the promotions from `ledger.kept.json`, which 0.2.0 leaves alone, for each share that has not been set since.
 
-**Test.** `test_a_promotion_outlasts_a_release_that_drops_it_from_the_ledger` in `tests/test_members.py`.
+**Test.** `test_a_promotion_outlasts_a_release_that_drops_it_from_the_ledger` in `tests/clusters/test_members.py`.
 
 **Cost.** One more file is read at the start. A version that is unset while 0.2.0 runs still leaves no record of its promotion.

@@ -13,4 +13,4 @@ ledger is never taken for an earlier release's.
 
 **Cost.** Going back needs new folders.
 
-**Test.** `test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache` in `tests/test_upgrade.py`.
+**Test.** `test_a_ledger_that_an_earlier_release_has_written_over_gives_out_no_cache` in `tests/versions/test_upgrade.py`.

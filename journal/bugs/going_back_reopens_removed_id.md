@@ -8,6 +8,6 @@
 
 **Fix.** A router takes that list from `ledger.kept.json`, as it does [promotions](going_back_forgets_promotion.md).
 
-**Test.** `test_a_former_secrets_removal_outlasts_a_release_that_forgets_the_secret` in `tests/test_members.py`.
+**Test.** `test_a_former_secrets_removal_outlasts_a_release_that_forgets_the_secret` in `tests/clusters/test_members.py`.
 
 **Cost.** None.

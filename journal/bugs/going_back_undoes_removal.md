@@ -8,6 +8,6 @@
 
 **Fix.** Each command is also saved in `ledger.kept.json`, which is merged in when `ledger.json` is an earlier release's.
 
-**Test.** `test_a_removal_outlasts_an_earlier_release_that_writes_over_the_ledger` in `tests/test_members.py`.
+**Test.** `test_a_removal_outlasts_an_earlier_release_that_writes_over_the_ledger` in `tests/clusters/test_members.py`.
 
 **Cost.** A purge or share writes the ledger twice. While the old release runs, it knows nothing of the removal.

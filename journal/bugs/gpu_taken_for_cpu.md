@@ -8,4 +8,4 @@
 
 **Fix.** [Nothing takes turns](../adapters.md), and an extensible KV cache rules a CPU out.
 
-**Test.** `test_a_gpu_runs_an_adapter_beside_its_model` in tests/test_adapters.py.
+**Test.** `test_a_gpu_runs_an_adapter_beside_its_model` in tests/models/test_adapters.py.

@@ -21,4 +21,4 @@ A fix needs the bridge to have its engine count the prompt first.
 
 **Tests.** `test_a_prompt_that_is_longer_than_was_guessed_gets_the_larger_window` and those after it. `test_a_stream_that_cannot_move_is_not_cut_for_a_guess` is expected to fail.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

@@ -1,6 +1,6 @@
 # A hand-over to a revoked key that reads just like a rotation gives it the cache
 
-**Closed** by [declared identity](../identity.md). Other keys give another id, and an entry that reads exactly as before is that tenant again, which is now the documented rule. `test_other_keys_never_reach_a_cache_whatever_a_router_saw` in `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Other keys give another id, and an entry that reads exactly as before is that tenant again, which is now the documented rule. `test_other_keys_never_reach_a_cache_whatever_a_router_saw` in `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** the [seeded histories](further_seeds_find_leaks.md). It is what is left of them.
 

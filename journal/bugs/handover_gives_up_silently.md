@@ -8,7 +8,7 @@
 
 **Fix.** A store that is silent is asked until the deadline, even after it has dropped off the routers' lists. A store whose disk is failing stays silent too, where it used to refuse. Only one that is leaving, or whose port is closed, is given up at once, so a whole cluster still stops quickly. `up` reads the flag. Segments found at a start are synced while the writer is idle, and always before a confirmation or before an older copy of a run is deleted. Of two copies, the later counts only if its checksum holds.
 
-**Test.** Two tests in `tests/test_store_handover.py`. The seeded model cuts the power after kills and confirmations.
+**Test.** Two tests in `tests/storage/test_store_handover.py`. The seeded model cuts the power after kills and confirmations.
 
 **Cost.** Beside a frozen store or a full disk, a stop takes the whole of `--handover-s`. Each start costs two syncs for each segment, in the background.
 

@@ -8,7 +8,7 @@
 
 **Fix.** By default a store copies for as long as its blocks keep arriving, and gives up only after 20 s in which none has. Blocks that are written meanwhile do not count, so traffic cannot keep it waiting for a stalled store. If time runs out with blocks left, by this rule or by `--handover-s`, it exits with 1.
 
-**Test.** `copying_lasts_while_blocks_arrive_and_ends_when_none_do` in `crates/store/src/leaving.rs`, and `test_a_store_that_runs_out_of_time_with_blocks_left_fails` in `tests/test_store_handover.py`.
+**Test.** `copying_lasts_while_blocks_arrive_and_ends_when_none_do` in `crates/store/src/leaving.rs`, and `test_a_store_that_runs_out_of_time_with_blocks_left_fails` in `tests/storage/test_store_handover.py`.
 
 **Cost.** A large store takes longer to restart, unless it is given `--handover-s`.
 

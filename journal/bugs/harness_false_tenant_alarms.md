@@ -12,6 +12,6 @@ fleet hit their own fresh endings.
 One older alarm is not explained: a bridged request on a starved worker hit its own ending with no lost attempt counted, and its record is gone. A bridge may have
 handed it back after computing some of it. An excuse for hand-backs was tried and taken out, since a second reader (a model) showed that any request's hand-back would satisfy it.
 
-**Tests.** `test_a_plan_that_fails_leaves_no_open_request_out_of_the_record` and `test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try` in `tests/test_faults.py`.
+**Tests.** `test_a_plan_that_fails_leaves_no_open_request_out_of_the_record` and `test_a_job_that_moved_in_a_slowed_fleet_may_find_its_own_first_try` in `tests/routing/test_faults.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The allowance is only for a router that went on trying for over 7 s. That is stricter in every case.
 
-**Test.** `test_a_stream_that_is_given_up_at_once_beside_a_shortage_is_a_breach` in `tests/test_faults.py`.
+**Test.** `test_a_stream_that_is_given_up_at_once_beside_a_shortage_is_a_breach` in `tests/routing/test_faults.py`.
 
 **Cost.** None. The check still judges under half of all requests for refusals: near a shortage a client's record cannot show whether there was room. That is why it has lightly loaded spans, in which nothing is excused.

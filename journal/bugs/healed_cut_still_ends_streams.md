@@ -12,7 +12,7 @@ Linux has that option from 6.15 on, and a proxy may have a back-off of its own. 
 
 **Rejected.** Replacing a link after 3 s. That ends engines' streams which the old link would have finished. A shorter `TCP_USER_TIMEOUT` would close links to a router that is only paused.
 
-**Tests.** `a_link_outlasts_a_cut_of_seven_and_a_half_seconds` in `link/backoff.rs`, and `test_a_stream_outlasts_a_cut_after_which_only_new_connections_pass` in `tests/test_moves.py`.
+**Tests.** `a_link_outlasts_a_cut_of_seven_and_a_half_seconds` in `link/backoff.rs`, and `test_a_stream_outlasts_a_cut_after_which_only_new_connections_pass` in `tests/routing/test_moves.py`.
 
 **Cost.** A few more packets during a cut, and a connection a second from each node to a router that is paused for over 6 s.
 A cut that heals in the deadline's last second can still end streams. On an older kernel, so can one of 7 s for engines' streams, or if only one of a node's two links comes back. That was not tried on such a kernel.

@@ -11,7 +11,7 @@ that the process is new, and not which process a request reached. The same held 
 **Fix.** The mark ends only if a health check has also returned an error since the last request that set it. A silence, a closed connection or a restart that events show
 is not enough.
 
-**Tests.** `test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process` in `tests/test_trials.py`, and one in `core/engine/isolation.rs`.
+**Tests.** `test_a_request_that_waits_at_a_held_port_counts_as_given_to_the_next_process` in `tests/tenants/test_trials.py`, and one in `core/engine/isolation.rs`.
 `test_a_restart_empties_only_an_engine_with_nothing_behind_it` now keeps its engine away until a check has failed.
 
 **Cost.** A shared engine that is restarted behind a held port, and then fails its trial, serves nobody until it passes or its bridge is restarted.

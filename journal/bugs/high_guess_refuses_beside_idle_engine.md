@@ -10,4 +10,4 @@
 
 **Test.** `test_a_prompt_that_is_shorter_than_was_guessed_is_not_refused_beside_its_window`, which is expected to fail.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

@@ -8,5 +8,5 @@
 
 **Fix.** Every stalled attempt stays open, up to three beside the latest, and the first to begin answers. That alone did not pass the test. The request seems to have followed an earlier one out of the hung engine, drawn by their opening, and waited in the next bridge for its blocks. So a request that leaves a stall prefers an engine to which nobody is bringing its opening. That costs a crowd on one opening a recompute at each engine.
 
-**Test.** `test_a_request_that_has_left_a_hung_engine_may_take_one_slow_step_at_the_next` in tests/test_places.py.
+**Test.** `test_a_request_that_has_left_a_hung_engine_may_take_one_slow_step_at_the_next` in tests/bridges/test_places.py.
 It has under a second to spare, and passed 24 of 24 runs with 14 tests at a time on two cores.

@@ -10,6 +10,6 @@
 
 **What is left.** The tenant whose request was refused can still go cold, as [with an empty store](empty_first_store_empties_caches.md).
 
-**Test.** In `tests/test_holders.py`.
+**Test.** In `tests/tenants/test_holders.py`.
 
 **Cost.** That of the lots, 128 bytes for each origin.

@@ -8,6 +8,6 @@
 
 **Fix.** They are left out of the figures, and a warning counts them. The slowest are the likeliest to be left out, so such a run is never called sustained.
 
-**Test.** `test_an_interrupted_run_reports_the_answers_that_it_has` in `tests/test_load.py`.
+**Test.** `test_an_interrupted_run_reports_the_answers_that_it_has` in `tests/routing/test_load.py`.
 
 **Cost.** None.

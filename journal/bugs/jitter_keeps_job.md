@@ -8,7 +8,7 @@
 
 **Fix.** The caution ends once the time that the job would lose by staying is a quarter more than it has left.
 
-**Tests.** `test_a_prompt_that_would_be_late_moves_over_a_link_with_jitter` in `tests/test_moves.py`, and a row of
+**Tests.** `test_a_prompt_that_would_be_late_moves_over_a_link_with_jitter` in `tests/routing/test_moves.py`, and a row of
 `a_prompt_moves_to_a_worker_that_may_stall_only_if_it_would_be_late_where_it_is`.
 
 **Cost.** Where all workers stall badly, such a job may be computed on two before it is refused.

@@ -10,7 +10,7 @@
 
 **Rejected.** Using that share for new work too. A worker that had woken twice would look useless for seconds.
 
-**Test.** `test_a_prompt_that_is_nearly_done_leaves_a_worker_that_stutters` in `tests/test_moves.py`.
+**Test.** `test_a_prompt_that_is_nearly_done_leaves_a_worker_that_stutters` in `tests/routing/test_moves.py`.
 
 **Cost.** After two long pauses in a row, a job may move although no third comes.
 

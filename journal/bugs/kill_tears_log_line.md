@@ -12,6 +12,6 @@
 
 **Considered.** Looking before the write cannot tell a torn line from one that another router is writing. A lock would let one paused router stop every log.
 
-**Test.** `test_a_line_that_a_kill_cut_short_does_not_spoil_the_next` in `tests/test_accounts.py`. It writes the torn line itself, since a kill seldom does.
+**Test.** `test_a_line_that_a_kill_cut_short_does_not_spoil_the_next` in `tests/tenants/test_accounts.py`. It writes the torn line itself, since a kill seldom does.
 
 **Cost.** Five more system calls for each batch of lines, on the log's own thread. A file that the router may not read is not mended.

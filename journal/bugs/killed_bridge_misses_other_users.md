@@ -12,4 +12,4 @@
 
 **Test.** `test_a_bridge_that_is_killed_after_a_rest_knows_who_has_used_llama_cpp` in tests/test_engine_past.py. One in tests/test_open_histories.py is expected to fail.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. Without one nobody hits. With one, direct use of the engine is the operator's to prevent. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. Without one nobody hits. With one, direct use of the engine is the operator's to prevent. The tests are in tests/tenants/test_engine_owners.py.

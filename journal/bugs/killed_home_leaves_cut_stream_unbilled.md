@@ -8,6 +8,6 @@
 
 **Fix.** `usage` takes that line as the request's last try, so it counts when it stands alone. The line now names the model. A home's line still decides the row, if there is one.
 
-**Tests.** Those of `tests/test_open_bills.py`.
+**Tests.** Those of `tests/cells/test_open_bills.py`.
 
 **Cost.** Only the killed router knew the prompt's counts and the `user`, so the bill has neither. Its model is the name by which the first router chose the cell, which may be another served name than the model's own. Adding up separate bills of each cell counts a cut stream twice if its home lived.

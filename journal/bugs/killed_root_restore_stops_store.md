@@ -8,7 +8,7 @@
 
 **Fix.** Each folder and file is given to the store's user as it is made, before anything is in it.
 
-**Test.** `test_the_user_can_erase_whatever_a_killed_restore_leaves` in `tests/test_store_owners.py`.
+**Test.** `test_the_user_can_erase_whatever_a_killed_restore_leaves` in `tests/storage/test_store_owners.py`.
 
 **Cost.** One more call for each file.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The last summary has a flag of its own, and silence without it is a loss.
 
-**Test.** `test_a_router_has_left_only_if_it_finished_its_drain` in `tests/test_monitoring.py`.
+**Test.** `test_a_router_has_left_only_if_it_finished_its_drain` in `tests/operations/test_monitoring.py`.
 
 **Cost.** None.

@@ -12,4 +12,4 @@ Waiting for the router's receipt would also cover a link that is behind, but wou
 
 **Limits.** A request whose two bridges die by chance while their engines have it ends in an error, as one that loses two engines does. A host that falls silent with its link open may be paused, so it is a setback and no fault: a stream may leave three of those.
 
-**Tests.** The two that end in `reaches_two` and have bridges or hosts in their names, and `test_a_stream_is_not_blamed_for_a_bridge_that_died_without_passing_it_on`, in `tests/test_moved_streams.py`.
+**Tests.** The two that end in `reaches_two` and have bridges or hosts in their names, and `test_a_stream_is_not_blamed_for_a_bridge_that_died_without_passing_it_on`, in `tests/bridges/test_moved_streams.py`.

@@ -1,6 +1,6 @@
 # A lagging file erased a tenant whose old key had been put back
 
-**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** an independent test of the [holders](name_handed_over_between_reads.md) (by a model).
 

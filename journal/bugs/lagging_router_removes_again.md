@@ -13,7 +13,7 @@ secret. Another cluster's book erases only the holders that it began itself, who
 **Limit.** Clusters with the same secret, or with none, are one cluster to a store. A ledger of an earlier release names no cluster, and is
 believed, but can end only caches from before the upgrade.
 
-**Tests.** `test_a_router_whose_file_lags_does_not_erase_the_next_holder` in `tests/test_tenants.py`, and
-`test_a_store_from_another_cluster_brings_no_purge` in `tests/test_purges.py`.
+**Tests.** `test_a_router_whose_file_lags_does_not_erase_the_next_holder` in `tests/tenants/test_tenants.py`, and
+`test_a_store_from_another_cluster_brings_no_purge` in `tests/clusters/test_purges.py`.
 
 **Cost.** The ledger keeps a book for each cluster secret that it has met.

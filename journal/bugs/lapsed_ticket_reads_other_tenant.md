@@ -10,7 +10,7 @@
 
 **Rejected.** Cancelling at the lease's end, and changing the tenant's salt after a doubtful copy, would keep the decoder's cache. But a frozen or cut-off bridge can do neither, and its successor would not know.
 
-**Tests.** tests/test_split_leases.py. The scripted pair requires a salt of its own of every copy. On vLLM 0.32 the same cut now gives the right answer after 17 s, streamed or not.
+**Tests.** tests/models/test_split_leases.py. The scripted pair requires a salt of its own of every copy. On vLLM 0.32 the same cut now gives the right answer after 17 s, streamed or not.
 
 **Cost.** A decoder reuses no copied block, so each turn of a split session goes through a prefiller and copies its whole prompt, and concurrent requests share no memory there. It also reads each request twice. A prompt that takes a prefiller a whole lease is computed again. The figures in docs/split-prefill.md were measured before this.
 

@@ -13,4 +13,4 @@ Only the entries that differ are reviewed, 1,024 at a time, and absences are rep
 
 **Cost.** The edited tenants and unknown keys wait for the parse, about 2 s at this size. A file that lists all tenants under one heading is one section, so all of them wait.
 
-**Test.** `test_an_edit_of_a_large_file_revokes_keys_at_once_and_holds_up_no_other` in `tests/test_large_ledger.py`.
+**Test.** `test_an_edit_of_a_large_file_revokes_keys_at_once_and_holds_up_no_other` in `tests/clusters/test_large_ledger.py`.

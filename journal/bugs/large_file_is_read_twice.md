@@ -12,4 +12,4 @@ A real edit [held requests too](large_edit_stalls_requests.md).
 
 **Cost.** One more copy of the file's bytes, while the router starts. No request's path is touched.
 
-**Test.** `test_one_tenants_first_request_holds_up_no_other_beside_a_large_file` in `tests/test_large_ledger.py`, which now also runs without the sleep.
+**Test.** `test_one_tenants_first_request_holds_up_no_other_beside_a_large_file` in `tests/clusters/test_large_ledger.py`, which now also runs without the sleep.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_router_reads_its_ledger_once_at_its_start` in `tests/test_large_ledger.py`.
+**Test.** `test_a_router_reads_its_ledger_once_at_its_start` in `tests/clusters/test_large_ledger.py`.

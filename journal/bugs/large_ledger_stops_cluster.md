@@ -21,4 +21,4 @@ Parts are now cut by their bytes, and each is encoded only when the link has wri
 
 **Cost.** The ledger's format and the links' handshake changed, and an entry no longer shows its tenant's name. A link's later messages wait behind a ledger's parts. The change to links was timed only [together with the other fixes](../cost-of-fixes.md).
 
-**Tests.** `the_ledger_forgets_old_holders_and_no_purge` and `a_large_ledger_travels_in_parts_and_only_where_it_differs` in `crates/core/src/ledger/tests/edits.rs`, and `tests/test_large_ledger.py`.
+**Tests.** `the_ledger_forgets_old_holders_and_no_purge` and `a_large_ledger_travels_in_parts_and_only_where_it_differs` in `crates/core/src/ledger/tests/edits.rs`, and `tests/clusters/test_large_ledger.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A router whose folder records earlier tenants starts, and serves nobody until the file has an entry. `up` still asks for one.
 
-**Test.** `test_a_router_restarts_after_its_last_tenant_was_removed` in `tests/test_tenants_file.py`.
+**Test.** `test_a_router_restarts_after_its_last_tenant_was_removed` in `tests/tenants/test_tenants_file.py`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ request either, as a script may have opened it and not yet written. A router sti
 
 **Cost.** A slow rewrite in place refuses keys while the file is empty, as it already did while the file lacked them.
 
-**Tests.** `test_the_last_tenants_key_is_refused` in `tests/test_tenants.py`, and `a_file_that_keeps_changing_or_has_no_tenant_revokes_keys`.
+**Tests.** `test_the_last_tenants_key_is_refused` in `tests/tenants/test_tenants.py`, and `a_file_that_keeps_changing_or_has_no_tenant_revokes_keys`.

@@ -11,7 +11,7 @@
 engine is `backed` and serves one tenant, unless the operator gives `--trust-engine-cache`. Our own plug-in says that it is the only connector in the response to a request of one token.
 Its socket could not say so in time, since it first reads the weights. An engine that says nothing, or is trusted, gets a bait of up to 9,600 tokens, which a stranger sends after 2 s.
 
-**Tests.** `tests/test_isolation.py`, and `test_beside_a_second_connector_...` in `tests/test_plugin.py`.
+**Tests.** `tests/tenants/test_isolation.py`, and `test_beside_a_second_connector_...` in `tests/storage/test_plugin.py`.
 
 **Cost.** Fleets with LMCache's multi-process server or vLLM's offloading need the flag. An engine that says nothing joins 2 to 4 s later.
 

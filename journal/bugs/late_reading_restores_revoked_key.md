@@ -14,4 +14,4 @@
 
 **What is left.** A router with an empty folder still takes its file for the newest, since [roll-outs](rolled_back_rotation_loses_cache.md) need that.
 
-**Test.** `test_a_late_reading_of_a_keys_addition_does_not_undo_its_revocation` in `tests/test_holders.py`, and its namesake in `crates/core/src/ledger/tests/lags.rs`.
+**Test.** `test_a_late_reading_of_a_keys_addition_does_not_undo_its_revocation` in `tests/tenants/test_holders.py`, and its namesake in `crates/core/src/ledger/tests/lags.rs`.

@@ -1,6 +1,6 @@
 # A late store keeps a replaced holder's blocks for an hour if a key was added before the hand-over
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe never erased them.
 

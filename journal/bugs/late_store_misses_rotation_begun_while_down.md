@@ -1,6 +1,6 @@
 # A rotation that begins during a full restart loses a late store's cache
 
-**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). Not in 9bb35fe.
 

@@ -13,4 +13,4 @@ absence from the router's own file. Comparing the purge's time with the request'
 **Cost.** The blocks cached in between are still erased, since [nothing shows that they came after the purge](foreign_disk_empties_caches.md). Other late purges
 [do end requests](stream_outlives_confirmed_purge.md). Without a purge [the blocks are kept](late_store_hides_warm_cache.md).
 
-**Test.** `test_an_old_purge_that_a_late_store_brings_cuts_no_stream` in `tests/test_purges.py`.
+**Test.** `test_an_old_purge_that_a_late_store_brings_cuts_no_stream` in `tests/clusters/test_purges.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** That of [the rule](who_waits_in_an_engine.md): probes of one token, and requests in doubt that wait late. The time that a bridge reports as set aside can now fall, which brings a request's deadline forward. The router's part was timed only [together with the other fixes](../cost-of-fixes.md), and the bridge's not at all.
 
-**Test.** `test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds` in tests/test_places.py.
+**Test.** `test_an_unstreamed_request_that_is_slow_to_join_the_queue_waits_ten_seconds` in tests/bridges/test_places.py.

@@ -8,6 +8,6 @@
 
 **Fix.** `n_cmpl` counts, and so does every item of a list with no bare id. The check goes by the least trustworthy of the model's engines.
 
-**Test.** `test_a_batch_that_the_engine_would_not_count_is_refused` and `test_so_is_one_for_a_model_whose_other_engines_would_count_it` in `tests/test_accounts.py`, with scripted engines.
+**Test.** `test_a_batch_that_the_engine_would_not_count_is_refused` and `test_so_is_one_for_a_model_whose_other_engines_would_count_it` in `tests/tenants/test_accounts.py`, with scripted engines.
 
 **Cost.** With limits or a log, one llama.cpp among a model's engines has all its batches refused.

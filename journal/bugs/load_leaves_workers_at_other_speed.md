@@ -8,6 +8,6 @@
 
 **Fix.** `/test/speed` replies with the speed that the worker was started with, and `load` gives each worker its own back. The speed before the call would not do: a `load` that was killed leaves the warm-up's, and the next would keep it for good.
 
-**Test.** `test_workers_have_their_own_speed_again_after_a_run` in `tests/test_load.py`.
+**Test.** `test_workers_have_their_own_speed_again_after_a_run` in `tests/routing/test_load.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It says how many answers are left. An interruption cuts the step short, counts the open requests as failed with that cause, and goes on to the check and the report. Leaving them out would flatter the waits, since they are the slowest.
 
-**Test.** `test_an_interrupted_run_reports_the_answers_that_it_has` in `tests/test_load.py`.
+**Test.** `test_an_interrupted_run_reports_the_answers_that_it_has` in `tests/routing/test_load.py`.
 
 **Cost.** Stopping at once takes a second Ctrl-C.

@@ -12,7 +12,7 @@ Lines that wait are also copied to the router's own folder, before their answers
 
 **Given up** for a router that can write to neither place, and then ends. No place is left for a line, so only withholding the ends of accepted answers would keep the log whole, and the work would still go unbilled.
 
-**Test.** `tests/test_full_log.py`. Its case in which both fail is expected to fail.
+**Test.** `tests/tenants/test_full_log.py`. Its case in which both fail is expected to fail.
 
 **Cost.** A router whose log's disk stays broken stops serving. One that starts with copies reads its whole log once. It repeats a line that was written at the last moment, if the log is a pipe or was rotated since.
 

@@ -26,6 +26,6 @@ In the traces of those three, both quiet tenants' jobs were at one worker. Each 
 
 **Tried.** Without the 3 s, requests were refused after a router's pause. Asking instead that the passing job take 0.8 s did as well over four seeds of fifty floods, but missed on the one that a test uses. Each rule misses one of the four, as the old one did. Three other rules each left one refusal in those runs: shortening the 2 s by the ratio of the usages, hurrying a quiet tenant's job that has not begun, and not hurrying a heavy one's.
 
-**Tests.** `tenants_only_requests_are_never_refused_as_a_flood_of_long_prompts_begins` in `sim/src/overload.rs`, and `test_a_tenants_only_request_is_answered_as_a_flood_of_long_prompts_begins` in `tests/test_shares.py`.
+**Tests.** `tenants_only_requests_are_never_refused_as_a_flood_of_long_prompts_begins` in `sim/src/overload.rs`, and `test_a_tenants_only_request_is_answered_as_a_flood_of_long_prompts_begins` in `tests/overload/test_shares.py`.
 
 **Cost.** A heavy tenant's cold prompt gives way more often.

@@ -18,4 +18,4 @@ Ending one of them later for a quiet tenant would cut an accepted answer, which 
 
 **Cost.** The operator has to give `--engine-seats`. Without it, a stream that may have taken the last seat is held for up to 2 s while a probe runs, and may be handed back. The work is in the bridge, which was [not timed](../cost-of-fixes.md).
 
-**Tests.** `test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm`, in `tests/test_open_stalls.py` and `tests/test_seats.py`, is expected to fail in these cases. See also [last_seat_gaps](last_seat_gaps.md).
+**Tests.** `test_a_quiet_tenant_gets_a_seat_when_long_answers_first_fill_a_vllm`, in `tests/bridges/test_open_stalls.py` and `tests/bridges/test_seats.py`, is expected to fail in these cases. See also [last_seat_gaps](last_seat_gaps.md).

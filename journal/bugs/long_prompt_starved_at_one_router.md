@@ -18,7 +18,7 @@ worker and its answers last over 4.5 s, either they or the long prompt must be r
 
 **Tests.** `a_long_prompt_gets_the_only_worker_from_small_ones` and
 `a_long_batch_prompt_gets_a_worker_from_small_batch_ones` in `routing/tests/waits.rs`, and
-`test_a_long_prompt_gets_its_memory_and_no_small_one_is_refused_for_it` in `tests/test_waits.py`.
+`test_a_long_prompt_gets_its_memory_and_no_small_one_is_refused_for_it` in `tests/routing/test_waits.py`.
 
 **Cost.** With no other worker, small requests wait up to 4.5 s for the drain, and then for as long as the long prompt
 leaves them no memory.

@@ -18,7 +18,7 @@ themselves. [One worker, and batch work](long_prompt_starved_at_one_router.md), 
 
 **Tests.** `newer_requests_leave_one_worker_to_a_prompt_that_fits_nowhere_unless_they_must_use_it` in
 `routing/tests/waits.rs`, and `test_a_long_prompt_is_not_passed_for_ever_by_another_routers_small_ones` in
-`tests/test_waits.py`.
+`tests/routing/test_waits.py`.
 
 **Cost.** While a claim lasts, one worker's sessions are copied elsewhere. There is a new order on the wire, and a byte
 more in each load.

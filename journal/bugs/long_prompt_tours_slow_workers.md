@@ -11,7 +11,7 @@
 
 **Fix.** A prompt that has left one slow worker moves on only if it would lose a quarter more than it has left, its own compute aside, and can be copied in time. The loop has no closures, and takes 8.1 to 8.3 s there.
 
-**Tests.** `test_a_long_prompt_does_not_tour_workers_that_are_all_slow` in `tests/test_moves.py`, and `a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late`.
+**Tests.** `test_a_long_prompt_does_not_tour_workers_that_are_all_slow` in `tests/routing/test_moves.py`, and `a_prompt_that_has_moved_in_vain_moves_on_only_if_it_would_be_late`.
 `test_a_prompt_moves_on_from_a_second_starved_worker` guards the other side. No test times the loop, and the model's vectors check its result.
 
 **Rejected.** Holding the first move to the same rule. A prompt would then stay on the one slow worker of a sound fleet, and have no time left if that grew worse or its answer were long.

@@ -9,6 +9,6 @@ slow afterwards. Under 2 s is no silence either.
 
 **Fix.** A long stall counts, as one second, if it begins within 2 s of the last.
 
-**Test.** `test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time` in `tests/test_moves.py`.
+**Test.** `test_a_job_leaves_a_worker_that_stalls_for_a_second_at_a_time` in `tests/routing/test_moves.py`.
 
 **Cost.** After two pauses close together a worker looks slow for some seconds.

@@ -2,4 +2,4 @@
 
 This is what remains of [moved_stream_dies_awaiting_shift](moved_stream_dies_awaiting_shift.md), whose page has its finder, cause and test.
 
-**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/test_adapters.py.
+**Closed.** [Nothing takes turns](../adapters.md). An engine that may be on a CPU offers no adapter beside its base model. The tests are in tests/models/test_adapters.py.

@@ -15,7 +15,7 @@ The tester's case and its variant with a frozen worker were answered in 3 runs o
 
 **Rejected.** Racing the old attempt against the new one, which needs no guess. It doubles the work just where CPU is short, and the tenant would be charged for both.
 
-**Tests.** In `tests/test_moves.py`, `test_a_prompt_that_is_late_on_two_workers_tries_a_third_whose_link_has_jitter` and the second row of `test_a_long_prompt_does_not_tour_workers_that_are_all_slow`, which both failed 3 times of 3 before.
+**Tests.** In `tests/routing/test_moves.py`, `test_a_prompt_that_is_late_on_two_workers_tries_a_third_whose_link_has_jitter` and the second row of `test_a_long_prompt_does_not_tour_workers_that_are_all_slow`, which both failed 3 times of 3 before.
 In `routing/tests/waits.rs`, `a_prompt_that_is_sure_to_be_late_on_both_its_workers_tries_a_third_that_may_stall` and the three after it.
 
 **Cost.** A byte in each load report, or nine while a worker is short of CPU. A job that is in danger weighs the workers up to three times for each report of its lag. A move is still a guess, so a job that meets several slow workers can run out of time.

@@ -8,4 +8,4 @@
 
 **Fix.** A file that is gone, damaged or lacks anything is written again, together with what else it knew (`crates/node/src/ledger/saving.rs`). A folder that is away is not made again.
 
-**Test.** `test_a_running_router_writes_a_lost_ledger_again` in `tests/test_members.py`.
+**Test.** `test_a_running_router_writes_a_lost_ledger_again` in `tests/clusters/test_members.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is measured after.
 
-**Test.** `test_a_byte_order_mark_does_not_lengthen_a_secret` in `tests/test_monitoring.py`.
+**Test.** `test_a_byte_order_mark_does_not_lengthen_a_secret` in `tests/operations/test_monitoring.py`.
 
 **Cost.** A node with such a secret no longer starts.

@@ -8,6 +8,6 @@
 
 **Fix.** `id_from` now says that a migration wrote the id, and routers bar removed keys under it. If a given folder has heard of the removal, the migration also leaves the entry alone and names it.
 
-**Test.** `test_a_migration_does_not_bring_back_a_tenant_that_was_removed_before_it` in `tests/test_upgrade.py`.
+**Test.** `test_a_migration_does_not_bring_back_a_tenant_that_was_removed_before_it` in `tests/versions/test_upgrade.py`.
 
 **Cost.** One more line in each migrated entry.

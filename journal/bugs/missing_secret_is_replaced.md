@@ -12,4 +12,4 @@ A secret that was deleted is still made again, since that is how an operator ask
 
 **Cost.** None.
 
-**Test.** `test_up_does_not_replace_a_link_to_a_secret_that_is_away` in `tests/test_folders.py`.
+**Test.** `test_up_does_not_replace_a_link_to_a_secret_that_is_away` in `tests/clusters/test_folders.py`.

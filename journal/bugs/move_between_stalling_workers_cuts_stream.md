@@ -20,7 +20,7 @@ grew (`prompt_stays_on_worsening_worker`), and a stream on 36,000 tokens never l
 Taking a doubtful worker to be up to four times slower still cut streams where all lost five sixths of their time (`moves_still_cut_streams`),
 and lost an unstreamed answer (`move_loses_unstreamed_answer`). Keeping the old attempt until the new one has a token would need no guess. So far [only a move for silence](silent_move_cuts_streams.md) does that.
 
-**Tests.** The three that "outlast" stalls or pauses in `tests/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
+**Tests.** The three that "outlast" stalls or pauses in `tests/routing/test_moves.py`, and three on slow workers in `routing/tests/waits.rs`.
 
 **Cost.** A stream stays on a very slow worker if its prompt is over about 110,000 tokens and is nowhere else. It is slow there, but whole.
 Any stream does if all links have a jitter of 0.2 s.

@@ -10,7 +10,7 @@ No stream that had begun was cut, and the refusal is safe to send again.
 **Fix.** None was tried at first. A worker that is about to freeze, and an idle one that is short of CPU, look like sound ones. So the same reports can call for a move in one history and for staying in another.
 Only running a job on several workers at once would need no guess, and that [was rejected](lost_bet_shuns_sound_worker.md).
 
-**Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/test_open_waits.py` shows it.
+**Test.** `test_long_prompts_outlast_trouble_at_each_of_three_workers_in_turn` in `tests/overload/test_open_waits.py` shows it.
 
 **Narrowed** by [racing a second try](../hedging.md), and first taken for closed after four passes. The last of the four prompts was then refused in 2 of 11 runs, against 9 of 12 before. Those two were not traced, and the test is again expected to fail.
 
@@ -20,4 +20,4 @@ It later failed in one run of 86, on a crowded machine.
 
 **Given up,** since no rule for moving can close it. A worker that will freeze gives the same reports as a sound one until it does, and its silence takes time to show.
 So for any limits on that time and on the workers that race, enough freezes in turn use up the ten seconds. Only giving every job to every worker would avoid that.
-`test_a_prompt_outlasts_workers_that_each_freeze_once_they_have_begun_it` in `tests/test_open_fairness.py` has five such freezes, and always fails.
+`test_a_prompt_outlasts_workers_that_each_freeze_once_they_have_begun_it` in `tests/overload/test_open_fairness.py` has five such freezes, and always fails.

@@ -10,4 +10,4 @@
 
 **Cost.** Unknown and revoked keys wait for the rest of a large edit before their 401. A key that is found does no more than before.
 
-**Test.** `test_keys_that_a_large_edit_moves_to_other_names_are_never_refused` in `tests/test_large_ledger.py`.
+**Test.** `test_keys_that_a_large_edit_moves_to_other_names_are_never_refused` in `tests/clusters/test_large_ledger.py`.

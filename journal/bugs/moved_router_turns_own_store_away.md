@@ -8,7 +8,7 @@
 
 **Fix.** A proved ledger of the same secret that has the router's name, or names nobody, is believed if it brings a removal or a share. The message puts `node admit` first. We dropped a rule for routers that began blank, since one more restart would defeat it.
 
-**Test.** `test_a_late_store_brings_a_removal_to_a_router_that_has_moved` in `tests/test_store_ledgers.py`.
+**Test.** `test_a_late_store_brings_a_removal_to_a_router_that_has_moved` in `tests/storage/test_store_ledgers.py`.
 
 **Cost.** Such a disk from another cluster with the same secret and router name is obeyed too, with its purges.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The router takes the members of a proved ledger of the same secret that has its name, even if it turns that store away.
 
-**Test.** `test_a_late_store_brings_the_members_to_a_router_that_has_moved` in `tests/test_store_ledgers.py`.
+**Test.** `test_a_late_store_brings_the_members_to_a_router_that_has_moved` in `tests/storage/test_store_ledgers.py`.
 
 **Cost.** A disk from another cluster with the same secret and router name brings its members too. Commands wait for them until they are forgotten.

@@ -13,7 +13,7 @@ rest, however little they needed.
 takes an accepted answer if everything else fits.
 
 **Tests.** `accepted_answers_pass_the_memory_by_one_prompt_in_whatever_order_they_come` in `worker/tests/waits.rs`, and
-`test_streams_that_branch_from_one_prompt_all_move_to_a_worker_that_it_overfills` in `tests/test_waits.py`.
+`test_streams_that_branch_from_one_prompt_all_move_to_a_worker_that_it_overfills` in `tests/routing/test_waits.py`.
 
 **Cost.** The bound is what it was, one prompt past the limit, but a worker comes nearer to it. Streams that do not fit
 within that anywhere still end in an error.

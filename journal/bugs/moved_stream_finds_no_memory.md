@@ -8,7 +8,7 @@
 
 **Fix.** Streams take turns. An accepted answer that has found no room for 3 s is sent anyway, and the stand-in hands back the streams that have run longest until it is past its memory by only one prompt. Those then do the same.
 
-**Tests.** `tests/test_full_memory.py`. The last is expected to fail.
+**Tests.** `tests/overload/test_full_memory.py`. The last is expected to fail.
 
 **Cost.** Two flags in a job's terms. Streams that lost no worker can pause for 3 s and the time to bring their prompts back.
 

@@ -1,6 +1,6 @@
 # Another cluster's store erases a tenant that was deleted from that cluster's file
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). It came back with [tombstones](late_store_misses_removal.md). 9bb35fe has it too.
 

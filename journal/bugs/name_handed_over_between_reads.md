@@ -31,5 +31,5 @@ has sent a request. A tenant that is deleted in the same step that replaces ever
 
 That cannot be fixed: a new router whose file is from before the tenant was added looks the same to every node, and must erase nothing.
 
-**Tests.** `tests/test_tenants.py`, `tests/test_upgrade.py`, and `crates/core/src/ledger/tests/`. In `faults.rs` there, three routers and two
+**Tests.** `tests/tenants/test_tenants.py`, `tests/versions/test_upgrade.py`, and `crates/core/src/ledger/tests/`. In `faults.rs` there, three routers and two
 stores go through seeded edits, purges, restarts, lost folders, partitions and skewed clocks.

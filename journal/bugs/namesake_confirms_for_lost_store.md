@@ -8,7 +8,7 @@
 
 **Fix.** A cell's router that finds a list from before its cell, in its folder or in one of its nodes' hellos, lists those stores under the cell too.
 
-**Test.** `test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells` in `tests/test_members.py`.
+**Test.** `test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells` in `tests/clusters/test_members.py`.
 
 **Cost.** None.
 

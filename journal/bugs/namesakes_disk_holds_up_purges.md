@@ -14,6 +14,6 @@ But a copy on another host looks just like such a move. An independent test (by 
 
 **Weighed, and not built.** To take no members from a store that is already listed with another folder would miss a store that is down, if the late one first started on a blank folder. To compare the ledgers' dates would make a purge depend on clocks.
 
-**Tests,** in `tests/test_store_ledgers.py`. The two that begin `test_no_command_waits_for` and name a namesake cluster are expected to fail. `test_a_store_that_began_blank_still_brings_the_members_to_a_router_that_has_moved` has cases that must wait.
+**Tests,** in `tests/storage/test_store_ledgers.py`. The two that begin `test_no_command_waits_for` and name a namesake cluster are expected to fail. `test_a_store_that_began_blank_still_brings_the_members_to_a_router_that_has_moved` has cases that must wait.
 
 **Fixed** by [ids](../cluster-ids.md). Nothing of another cluster's ledger is read or heard. `test_a_namesakes_folder_is_refused_and_none_of_its_orders_holds` and `test_a_namesakes_link_is_refused_by_both_ends` replace the tests.

@@ -17,6 +17,6 @@ twice a second, and the deadline came before the last report.
 **Rejected.** Adding that half second only to the loss of staying. Near its deadline a job would then leave for a worker that has no time to copy the prompt.
 
 **Tests.** `a_prompt_that_has_moved_in_vain_moves_on_if_it_would_be_only_just_late` and `a_prompt_does_not_stay_for_less_time_to_spare_than_passes_between_reports` in `routing/tests/waits.rs`,
-and `test_a_stream_that_would_be_just_late_leaves_a_second_slow_worker` in `tests/test_moves.py`.
+and `test_a_stream_that_would_be_just_late_leaves_a_second_slow_worker` in `tests/routing/test_moves.py`.
 
 **Cost.** Where all workers are slow, a job with under half a second to spare may move in vain. The router [cannot tell that case from this one](move_is_a_guess.md).

@@ -11,4 +11,4 @@ The two histories look the same, so only one can be right. A key that is listed 
 
 **Fix.** They differ in one way: here a router reads the old key *after* it has heard of the hand-over. With [one trail of claims](../holders-trail.md), that closes the old holder for good, at a [cost](lagging_router_skips_overlap.md).
 
-**Tests.** `a_new_holder_keeps_its_own_cache_when_the_last_holders_key_is_let_in_for_a_while` in `crates/core/src/ledger/tests/lags.rs`, and `test_a_new_holder_that_lets_the_old_key_in_does_not_get_the_old_cache` in `tests/test_holders.py`.
+**Tests.** `a_new_holder_keeps_its_own_cache_when_the_last_holders_key_is_let_in_for_a_while` in `crates/core/src/ledger/tests/lags.rs`, and `test_a_new_holder_that_lets_the_old_key_in_does_not_get_the_old_cache` in `tests/tenants/test_holders.py`.

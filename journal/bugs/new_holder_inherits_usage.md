@@ -1,6 +1,6 @@
 # A name's new holder inherits the last one's minute of usage
 
-**Closed** by [declared identity](../identity.md). Limits count by name and id. `tests/test_accounts.py` and `tests/test_tenants.py` test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Limits count by name and id. `tests/tenants/test_accounts.py` and `tests/tenants/test_tenants.py` test it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). It is still open.
 

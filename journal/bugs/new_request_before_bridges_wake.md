@@ -8,6 +8,6 @@
 
 **Fix.** Whatever stopped a router may have stopped its workers. So for 9.3 s after a stall of a second or more, a new request waits for them, within its deadline.
 
-**Test.** `test_a_new_request_waits_for_a_bridge_that_wakes_after_its_router` in `tests/test_wakings.py`.
+**Test.** `test_a_new_request_waits_for_a_bridge_that_wakes_after_its_router` in `tests/bridges/test_wakings.py`.
 
 **Cost.** A router that wakes and really is cut off sends its clients elsewhere up to 8.3 s later.

@@ -10,7 +10,7 @@
 
 **Rejected.** Renaming the old folder would hide it from 0.2.0 after a rollback. Merging all folders of a name would mix two clusters' claims.
 
-**Tests.** tests/test_records.py, and those of node/src/state.rs.
+**Tests.** tests/clusters/test_records.py, and those of node/src/state.rs.
 
 **Cost.** Routers of one name and user on one host need `--data`.
 

@@ -1,6 +1,6 @@
 # A tenant that is deleted as every router loses its folder is not erased
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** an independent test of the clients (by a model).
 
@@ -16,4 +16,4 @@ If they have [stopped](restart_beside_lagging_router_erases_tenant.md) and none 
 
 **What cannot be fixed.** A router that was killed, and whose address no other takes, never consents. It may be cut off with a newer file, and serving the tenant, and a wrong erasure [loses a live cache](lagging_router_removes_again.md).
 
-**Tests.** `test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased` in `tests/test_tenants.py`, and the last two in `crates/core/src/ledger/tests/lags.rs`, of which one is expected to fail.
+**Tests.** `test_a_tenant_that_is_deleted_as_the_routers_folder_is_lost_is_erased` in `tests/tenants/test_tenants.py`, and the last two in `crates/core/src/ledger/tests/lags.rs`, of which one is expected to fail.

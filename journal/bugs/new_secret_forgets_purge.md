@@ -15,6 +15,6 @@ for this had been changed to leave out the router's start. That test is as it wa
 **What is left.** The purge must be heard of before the new secret's first request.
 
 **Tests.** `a_purge_outlasts_a_change_of_the_secret` and `another_clusters_ledger_erases_only_its_own_blocks` in `crates/core/src/ledger/tests/edits.rs`, and
-`test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret` in `tests/test_purges.py`.
+`test_a_store_that_missed_a_purge_erases_its_part_after_a_change_of_secret` in `tests/clusters/test_purges.py`.
 
 **Cost.** A look at each other secret's book when a store asks whether an owner is gone.

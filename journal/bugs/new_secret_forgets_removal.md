@@ -11,4 +11,4 @@ secret that it has met. A removal goes into every book, and a store erases the b
 
 **Cost.** Models' definitions are not believed under another secret, so they are taken from the workers again.
 
-**Test.** `test_a_new_cluster_secret_does_not_make_a_router_forget_its_tenants` in `tests/test_tenants.py`.
+**Test.** `test_a_new_cluster_secret_does_not_make_a_router_forget_its_tenants` in `tests/tenants/test_tenants.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A router that opens its folder under a new secret notes the old one as a former secret of this cluster. Ids that were closed under those stay closed.
 
-**Test.** `test_a_removed_id_stays_closed_through_a_change_of_secret` in `tests/test_removals.py`.
+**Test.** `test_a_removed_id_stays_closed_through_a_change_of_secret` in `tests/tenants/test_removals.py`.
 
 **Cost.** A router that is moved to another cluster with its folder brings its closed ids.

@@ -1,6 +1,6 @@
 # The first prompt after a takeover without replay now and then got no credit (fixed)
 
-**Found by** `tests/test_groups.py`, in about one run of six.
+**Found by** `tests/bridges/test_groups.py`, in about one run of six.
 
 **A wrong guess.** The bridge logged two losses of events, and the scripted engine replays only its last batch, so the test seemed to be at fault. With an engine that keeps later batches it still failed once in ten.
 

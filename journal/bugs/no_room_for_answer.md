@@ -39,4 +39,4 @@ The last sixteenth is also open [between cells](home_cuts_answer_at_small_window
 **Cost.** Without the flag, chats with no limit or a very large one use only the largest engines. After those are stopped for good, such chats get 503 for the 15 minutes in which they are awaited.
 Where windows differ a little, streams that cannot move fill the largest engines first, and the router reads their bodies once more.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

@@ -9,7 +9,7 @@
 **Fix.** An event about CPU memory describes new blocks only if it has a salt, and otherwise only adds a copy to blocks that are known. That also covers one which goes on from an opening
 that both tenants have sent. An event that names no medium is not the engine's own, so its lack of a salt says nothing.
 
-**Tests.** `a_connectors_event_without_a_salt_gives_the_open_tenant_no_credit` in the mirror's tests, and `tests/test_isolation.py`.
+**Tests.** `a_connectors_event_without_a_salt_gives_the_open_tenant_no_credit` in the mirror's tests, and `tests/tenants/test_isolation.py`.
 
 **Cost.** A connector's own chunks earn `default` no credit, as they never did other tenants.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A router's readings from before a holder began are no evidence against that holder, so a cache of A may be taken for that of A's [next turn](late_store_misses_rotation.md).
 
-**Test.** `test_a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next` in `tests/test_holders.py`.
+**Test.** `test_a_name_that_goes_back_to_its_first_key_keeps_what_it_caches_next` in `tests/tenants/test_holders.py`.

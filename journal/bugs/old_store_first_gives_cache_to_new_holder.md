@@ -1,6 +1,6 @@
 # An earlier release's store that linked first gave a new holder the last one's cache
 
-**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/test_upgrade.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/versions/test_upgrade.py` tests it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). Not in 9bb35fe.
 

@@ -11,4 +11,4 @@
 **Cost.** [Past the first 16,384](signups_cost_old_caches.md), names are noted by one of as many lots, so that a cluster keeps little for a store that never comes. A tenant that shares its lot with such a name gets nothing from a late store.
 A name that changes hands while no router with a folder sees it is still taken for its first holder's.
 
-**Tests.** `an_old_store_that_comes_late_gives_its_caches_only_to_those_who_had_the_names_at_first` in `crates/core/src/ledger/tests/upgrade.rs`, and `test_an_old_store_that_joins_late_gives_a_later_holder_nothing` in `tests/test_upgrade.py`.
+**Tests.** `an_old_store_that_comes_late_gives_its_caches_only_to_those_who_had_the_names_at_first` in `crates/core/src/ledger/tests/upgrade.rs`, and `test_an_old_store_that_joins_late_gives_a_later_holder_nothing` in `tests/versions/test_upgrade.py`.

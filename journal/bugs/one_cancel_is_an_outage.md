@@ -8,6 +8,6 @@
 
 **Fix.** It is reckoned at the mean pace that the model's workers report, and the wait that `max_wait_s` adds is allowed. A single time-out does not change the verdict. The slowest worker's pace was not taken, since one sick worker would then hide every time-out.
 
-**Test.** `test_clients_that_leave_during_their_own_compute_have_not_timed_out` in `tests/test_monitoring.py`.
+**Test.** `test_clients_that_leave_during_their_own_compute_have_not_timed_out` in `tests/operations/test_monitoring.py`.
 
 **Cost.** A lone client that times out less than twice in ten seconds does not show in the verdict.

@@ -12,7 +12,7 @@ In two runs of the tester's case, none of the third tenant's ten prompts was ref
 
 **Rejected** (by reading). Going by work or by waiting requests alone. Beside a flood of tiny prompts that fills the seats, the quiet tenant has most of both.
 
-**Tests.** `test_a_flood_is_shed_although_another_tenant_has_many_streams_open` in `tests/test_open_waits.py`, and `old_streams_shield_other_tenants_only_while_their_own_adds_to_the_queue` in `admission/tests.rs`.
+**Tests.** `test_a_flood_is_shed_although_another_tenant_has_many_streams_open` in `tests/overload/test_open_waits.py`, and `old_streams_shield_other_tenants_only_while_their_own_adds_to_the_queue` in `admission/tests.rs`.
 
 **Cost.** If old streams fill the fleet and their tenant sends nothing, another whose queue keeps growing is refused after 0.25 s, where it waited until its deadline.
 While the streams' tenant has requests held too, the flood is still spared, for that second or two.

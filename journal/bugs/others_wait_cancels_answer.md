@@ -10,4 +10,4 @@
 
 **Cost.** That of [the rule](who_waits_in_an_engine.md): probes of one token, and requests in doubt that wait late. The work is in the bridge, which was [not timed](../cost-of-fixes.md).
 
-**Test.** `test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits` in tests/test_places.py.
+**Test.** `test_an_unstreamed_answer_is_kept_while_another_client_of_its_engine_waits` in tests/bridges/test_places.py.

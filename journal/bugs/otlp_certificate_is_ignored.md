@@ -8,6 +8,6 @@
 
 **Fix.** The router reads that one and the two for its own certificate, for both protocols.
 
-**Test.** `tests/test_trace_receivers.py`, over HTTP and gRPC, with and without a client certificate.
+**Test.** `tests/operations/test_trace_receivers.py`, over HTTP and gRPC, with and without a client certificate.
 
 **Cost.** A variable that names an unusable file now stops the start.

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_engine_keeps_its_tenant_if_its_next_bridge_starts_before_the_last_exits` is the expected failure. It starts the successor before the SIGTERM, so that the order is certain.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/tenants/test_engine_owners.py.

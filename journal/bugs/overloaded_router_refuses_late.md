@@ -38,7 +38,7 @@ With all connections taken, each newcomer also cost a sort of all of them, which
 
 At 6,000 a second on a crowded machine, 3,391 and 7,385 of 71,504 requests had no response before. Afterwards all had one. But in two runs the slowest still took 13 and 14 s, with a client that was up to 3 s late itself. That tail was not traced.
 
-**Tests.** `tests/test_http1_floods.py`, `a_backlog_passes_in_its_order_and_other_tasks_run_between_its_parts` and `a_request_that_awaits_its_turn_keeps_its_connection_and_counts_the_wait`.
+**Tests.** `tests/overload/test_http1_floods.py`, `a_backlog_passes_in_its_order_and_other_tasks_run_between_its_parts` and `a_request_that_awaits_its_turn_keeps_its_connection_and_counts_the_wait`.
 
 **Cost.** A request at a busy router waits for one more round of its thread's tasks.
 

@@ -10,13 +10,13 @@
 
 **Tried.** The first rule for floods asked for three quarters of all compute. In a browser, a flood beside tenants that used 40% of the fleet was still called lost cache. So each tenant's evicted tokens are now counted. Asking only that the tenant be the heaviest then named one whose cache three others had evicted (`victim_named`, found by a model).
 
-**Test.** `test_clients_that_time_out_make_an_outage` and `test_routers_hear_each_other_soon_after_one_wakes` in `tests/test_monitoring.py`. `tests/test_page.py` has each of the five in Chromium, with real nodes and traffic.
+**Test.** `test_clients_that_time_out_make_an_outage` and `test_routers_hear_each_other_soon_after_one_wakes` in `tests/operations/test_monitoring.py`. `tests/operations/test_page.py` has each of the five in Chromium, with real nodes and traffic.
 
 **Cost.** Users who cancel slow requests now count against health.
 
 ## Nine more
 
-Another such test found these. `tests/test_page.py` and `tests/test_figures.py` have them, and `metrics/waits.rs` the long waits.
+Another such test found these. `tests/operations/test_page.py` and `tests/operations/test_figures.py` have them, and `metrics/waits.rs` the long waits.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -10,6 +10,6 @@ It then answered 503.
 **Fix.** After a stall of a second or more, a request that is at a worker has half a second for those reports. It gets
 that again only after some own time was reported, so repeated stalls cannot keep it for ever.
 
-**Test.** `test_a_request_that_was_being_served_outlasts_its_routers_pause` in `tests/test_router_pauses.py`.
+**Test.** `test_a_request_that_was_being_served_outlasts_its_routers_pause` in `tests/routing/test_router_pauses.py`.
 
 **Cost.** If the request was only queueing, its refusal comes up to half a second later.

@@ -12,7 +12,7 @@ The fact also counted only for `ignored`, and not for `backed` or `unproven`.
 fails a whole new trial: the earlier prompts then lay only in a process that kept them apart. The tester also saw that a retrial never had a stranger send the bait, and
 reset the clock of the trial that would. Now it does, and asks again what lies behind the engine.
 
-**Tests.** `test_a_retrial_does_not_forget_...` and `test_retrials_in_quick_succession_...` in `tests/test_trials.py`, and those of `core/engine/isolation.rs`.
+**Tests.** `test_a_retrial_does_not_forget_...` and `test_retrials_in_quick_succession_...` in `tests/tenants/test_trials.py`, and those of `core/engine/isolation.rs`.
 
 **Cost.** A shared engine that may have had a cache behind it, and then fails its trial, serves nobody, `default` included, until it passes or its bridge is restarted. A
 retrial computes the bait once more.

@@ -12,6 +12,6 @@
 
 **Failed at first.** The watcher of a node that could not start said that `up` was gone, on the node's standard error (`watcher_blames_up`, found by a model). It now has none.
 
-**Test.** `test_so_it_does_if_it_is_paused_when_up_is_killed` and the next test, in `tests/test_monitoring.py`.
+**Test.** `test_so_it_does_if_it_is_paused_when_up_is_killed` and the next test, in `tests/operations/test_monitoring.py`.
 
 **Cost.** A sleeping process beside each restarted node. A frozen cgroup stops both, and they end when it thaws.

@@ -8,6 +8,6 @@
 
 **Fix.** Links stay open and are read to their end. A greeting names the time at which its router last woke, and a caller that sees a new one sends its replicas and echoes the time. A time-out on a link does not count if the router itself stood still meanwhile.
 
-**Test.** `test_a_router_that_wakes_reads_the_last_news_of_one_that_has_stopped` in `tests/test_accounts.py`.
+**Test.** `test_a_router_that_wakes_reads_the_last_news_of_one_that_has_stopped` in `tests/tenants/test_accounts.py`.
 
 **Cost.** None. After a short stall, being informed takes one round trip in place of four.

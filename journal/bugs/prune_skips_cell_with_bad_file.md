@@ -8,6 +8,6 @@
 
 **Fix.** It answers that it is pending. Another router of its cell can still answer.
 
-**Test.** `test_a_prune_waits_for_a_cell_whose_router_cannot_read_all_of_its_file` in `tests/test_members.py`.
+**Test.** `test_a_prune_waits_for_a_cell_whose_router_cannot_read_all_of_its_file` in `tests/clusters/test_members.py`.
 
 **Cost.** A prune also fails where a cell's routers have no tenants file.

@@ -16,4 +16,4 @@ Nodes confirm *editions* of the ledger. A count of unconfirmed changes would nev
 **Cost.** A purge fails for up to 25 s after a router has vanished without a word, and must be repeated.
 
 **Tests.** `test_a_purge_reaches_the_nodes_and_requests_of_other_routers_or_fails` and
-`test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped` in `tests/test_purges.py`.
+`test_a_purge_waits_for_a_silent_router_and_not_for_one_that_has_stopped` in `tests/clusters/test_purges.py`.

@@ -16,7 +16,7 @@
 
 **The same mistake elsewhere.** A scrub also zeroed the run or the entry at which a half-copied file was cut. A new purge erased engines' files whose heads were being copied. It was confirmed beside a `.records` file that had arrived without its heads.
 
-**Tests.** `crates/server/src/store/tests/restores.rs` purges at every point of every order of copying, and `tests/test_store_restores.py` runs the real program. For engines, `a_purge_spares_the_files_whose_heads_are_being_restored`.
+**Tests.** `crates/server/src/store/tests/restores.rs` purges at every point of every order of copying, and `tests/storage/test_store_restores.py` runs the real program. For engines, `a_purge_spares_the_files_whose_heads_are_being_restored`.
 
 **Cost.** A power cut can leave what looks like half a copy, so a purge in the first 20 s after such a start waits. The model test skips that time. A scrub reads what it has zeroed.
 

@@ -12,4 +12,4 @@ the log has only names that are known to be names. Without a file, a key of 16 h
 
 **Cost.** None.
 
-**Test.** `test_a_purge_by_key_erases_its_tenant_and_writes_the_key_nowhere` in `tests/test_purges.py`.
+**Test.** `test_a_purge_by_key_erases_its_tenant_and_writes_the_key_nowhere` in `tests/clusters/test_purges.py`.

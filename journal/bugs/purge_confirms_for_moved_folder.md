@@ -16,6 +16,6 @@
 2. A folder that has only a copy of a witness whose original still exists gets a new name.
 3. This one [is still open](moved_parent_is_confirmed_for.md).
 
-**Tests.** `test_a_store_at_its_old_path_does_not_confirm_for_the_folder_that_moved` and those after it in `tests/test_members.py`.
+**Tests.** `test_a_store_at_its_old_path_does_not_confirm_for_the_folder_that_moved` and those after it in `tests/clusters/test_members.py`.
 
 **Cost.** Up to three small files for each move. An original that was renamed away must be forgotten, even once it is deleted.

@@ -10,7 +10,7 @@
 
 **The same mistake elsewhere.** A purge also erased such files while their segment had only its `.records`, and only then refused to confirm. That is older. It now leaves them until the segment has both files or neither.
 
-**Tests.** `tests/test_engine_restores.py` has the three cases.
+**Tests.** `tests/storage/test_engine_restores.py` has the three cases.
 
 **Cost.** A purge that finds files put back without their heads is confirmed 20 to 40 s after the last one arrives. Until then the store reads its folder again every 20 s, and takes no writes while it does.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A router whose link fails is asked up to three more times, so a purge can take 0.62 s of pauses longer to report it. No request's path is touched.
 
-**Test.** `test_a_purge_succeeds_beside_a_router_that_drains` in `tests/test_purges.py`.
+**Test.** `test_a_purge_succeeds_beside_a_router_that_drains` in `tests/clusters/test_purges.py`.

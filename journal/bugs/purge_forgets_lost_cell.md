@@ -8,4 +8,4 @@
 
 **Fix.** Cells are on the ledger's [list of members](purge_lost_with_every_ledger.md).
 
-**Test.** `test_a_router_with_an_empty_folder_waits_for_a_lost_cell_until_that_is_forgotten` in `tests/test_members.py`.
+**Test.** `test_a_router_with_an_empty_folder_waits_for_a_lost_cell_until_that_is_forgotten` in `tests/clusters/test_members.py`.

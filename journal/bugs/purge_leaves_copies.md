@@ -11,7 +11,7 @@
 **What cannot be fixed.** While another heir lives, nothing says whose a block is. Its head has a keyed hash of the tenant, the salt and the tokens, and no node has the tokens. So a store can only
 erase every tenant's blocks, which `--purge-unowned` does and the contract forbids as a default, or none.
 
-**Test.** `test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged` in `tests/test_upgrade.py`. The next test there shows what is left, and is expected to fail.
+**Test.** `test_blocks_that_name_no_owner_are_erased_once_every_tenant_has_been_purged` in `tests/versions/test_upgrade.py`. The next test there shows what is left, and is expected to fail.
 
 **Cost.** A look at every name in the ledger when a tenant is purged or removed.
 
@@ -25,6 +25,6 @@ erase every tenant's blocks, which `--purge-unowned` does and the contract forbi
 
 **Fix.** `purge`, `tenant remove` and `tenant prune` exit with 1 and name those stores, until the blocks are evicted or `--purge-unowned` has erased them.
 
-**Test.** `test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they_are` in `tests/test_upgrade.py`.
+**Test.** `test_a_purge_puts_blocks_that_name_no_owner_out_of_reach_and_says_where_they_are` in `tests/versions/test_upgrade.py`.
 
 **Cost.** Until then no purge is confirmed, whichever tenant it names.

@@ -6,6 +6,6 @@
 
 **Fix.** The store's [list of members](purge_lost_with_every_ledger.md) now shows that it knew a router of this name. If it also has another nonce, the cluster has come back to a secret that it had forgotten. The router then repeats, under that secret, the purges of every secret that the store never had. Doing so at every change of secret was dropped: it would erase what once-purged tenants had stored under the old one.
 
-**Test.** `test_a_purge_holds_under_an_old_secret_that_only_a_stopped_store_knew` in `tests/test_removals.py`.
+**Test.** `test_a_purge_holds_under_an_old_secret_that_only_a_stopped_store_knew` in `tests/tenants/test_removals.py`.
 
 **Cost.** If the router's address has changed too, the store is turned away until `quillpath node admit`.

@@ -15,7 +15,7 @@ The tenant kept its cache.
 
 **Left.** A misspelt name still succeeds, with the words "which is not in the tenants file". It cannot be told from a removed tenant of which this router's ledger has not heard.
 
-**Test.** The first two in `tests/test_slips.py`.
+**Test.** The first two in `tests/operations/test_slips.py`.
 
 ## The fix
 

@@ -16,4 +16,4 @@
 
 **Given up.** A bridge was made to confirm purges from `POST /emptied` until its next request. That [let a purge succeed with hits left](woken_bridge_still_says_emptied.md), and was taken back. Nor may a purge succeed with no node's word once an engine has been forgotten. Workers are not listed, so a router that is cut off from all of them would then confirm too.
 
-**Closed.** `node forget` now ends [an engine's record](../declared-owners.md) while its bridge runs, and that bridge then confirms. The test is in tests/test_engine_owners.py.
+**Closed.** `node forget` now ends [an engine's record](../declared-owners.md) while its bridge runs, and that bridge then confirms. The test is in tests/tenants/test_engine_owners.py.

@@ -1,6 +1,6 @@
 # On an engine that ignores salts, a purge locked its tenant out and was not true
 
-**Closed** by [declared identity](../identity.md). The bridge is told the id by `--tenant-id`, so no ledger has to remember it. `tests/test_tenants.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). The bridge is told the id by `--tenant-id`, so no ledger has to remember it. `tests/tenants/test_tenants.py` tests it. What follows is from before that.
 
 **Found by** independent tests of tenants and of the connectors (by models).
 
@@ -17,7 +17,7 @@ A restart of the bridge still forgot the holder, and let the next one hit. So th
 engine's caches have been emptied, so another `--name` is the operator's word for that. A crash or a supervisor's restart never gives it.
 
 **What cannot be fixed.** If every ledger is lost, or the bridge comes back under a new name by itself, nothing differs from an engine that has just been emptied and bridged.
-`test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_is_lost` in `tests/test_tenants.py` is expected to fail.
+`test_an_engine_without_salts_is_kept_from_the_next_holder_when_every_ledger_is_lost` in `tests/tenants/test_tenants.py` is expected to fail.
 
 An engine need not say whether it has served anything. So a bridge with no record gets the same answers from a used engine as from a new one, unless it guesses a prompt. It must serve the new one, and cannot make the used one miss without changing the prompt.
 
@@ -29,4 +29,4 @@ An engine need not say whether it has served anything. So a bridge with no recor
 
 **Cost.** A purge of that tenant always exits with 1. Handing the engine over takes a new name for its bridge.
 
-**Test.** `test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out` in `tests/test_purges.py`, and the two that begin with `test_a_bridge_that_restarts` in `tests/test_tenants.py`.
+**Test.** `test_a_purge_fails_at_an_engine_that_ignores_salts_and_locks_nobody_out` in `tests/clusters/test_purges.py`, and the two that begin with `test_a_bridge_that_restarts` in `tests/tenants/test_tenants.py`.

@@ -14,4 +14,4 @@ between good readings, and a gap counts for 0.5 s at most. Any entry of the name
 **Cost.** None.
 
 **Tests.** `a_tenant_that_is_shut_out_survives_short_absences_and_not_a_long_one` in `crates/core/src/ledger/tests/edits.rs`, and
-`test_short_absences_cost_nothing_whatever_is_purged_meanwhile` in `tests/test_tenants.py`.
+`test_short_absences_cost_nothing_whatever_is_purged_meanwhile` in `tests/tenants/test_tenants.py`.

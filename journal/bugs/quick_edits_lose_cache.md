@@ -20,4 +20,4 @@ Forks that come from [files that lag](lagging_files_swell_ledger.md) are not joi
 **Cost.** Joining took a comparison of trails at each edit. It went with the forks, when [one trail of claims](../holders-trail.md) replaced them, and so did what is left above.
 
 **Tests.** `crates/core/src/ledger/tests/races.rs`, `readings_that_are_overtaken_by_another_routers_revoke_no_key` in `crates/server/src/tenants/tests.rs`, and
-`test_keys_that_are_added_faster_than_news_travels_keep_the_cache` in `tests/test_holders.py`.
+`test_keys_that_are_added_faster_than_news_travels_keep_the_cache` in `tests/tenants/test_holders.py`.

@@ -11,7 +11,7 @@ Gauges do not help. With events it is answered.
 
 **Why not without gauges.** Nothing would show that an unstreamed request waits, so it could hang for as long as the prompt takes. That is worse than a refusal.
 
-**Test.** `tests/test_quick_prompts.py`.
+**Test.** `tests/bridges/test_quick_prompts.py`.
 
 **Fixed for plain text.** An engine without gauges is now [asked for a stream](one_seat_engine_loses_long_answers.md), whose first token ends the prediction. The bug remains for other requests, as with tools.
 

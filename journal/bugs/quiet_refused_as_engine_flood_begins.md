@@ -8,6 +8,6 @@
 
 **Fix.** Until an answer has shown that, the bridge asks the engine for the tokens of each prompt that it would slice, and slices it if they are the router's. A prompt of token ids needs no question.
 
-**Tests.** `test_a_quiet_tenant_is_answered_as_a_flood_of_long_prompts_reaches_an_engine` and `test_a_first_long_text_is_sliced_only_if_its_engine_makes_the_same_tokens` in `tests/test_fairness.py`.
+**Tests.** `test_a_quiet_tenant_is_answered_as_a_flood_of_long_prompts_reaches_an_engine` and `test_a_first_long_text_is_sliced_only_if_its_engine_makes_the_same_tokens` in `tests/overload/test_fairness.py`.
 
 **Cost.** Up to 0.5 s for those first prompts.

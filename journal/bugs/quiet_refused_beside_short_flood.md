@@ -22,6 +22,6 @@ Work counts whether or not it is served, so a flood of long prompts does not esc
 **Tests.** `a_quiet_tenants_long_prompts_are_answered_beside_a_flood_of_short_ones` in `sim/src/overload.rs`, and the last three in `admission/tests.rs`.
 
 **Found again.** A third test (by a model) used two real workers, where the simulator's test has four. A tenant that asked 22% of the fleet had 2 or 3 of its 8 prompts refused, against 3 at 6be979a and 2 at 9bb35fe. On four workers it had none of 12.
-The likely cause is that a tenant between half of its share and the whole is not spared. `test_a_tenant_that_asks_less_than_its_share_is_answered_beside_a_flood` in `tests/test_open_waits.py` shows it.
+The likely cause is that a tenant between half of its share and the whole is not spared. `test_a_tenant_that_asks_less_than_its_share_is_answered_beside_a_flood` in `tests/overload/test_open_waits.py` shows it.
 
 **Closed** by [calling requests in the line's order, and forgiving idle tenants sooner](../order.md).

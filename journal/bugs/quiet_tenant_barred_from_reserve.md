@@ -8,6 +8,6 @@
 
 **Fix.** [Routers' reports](tenant_at_one_router_loses_share.md) hold the ages of each tenant's open requests, and heaviness is judged from their sums.
 
-**Test.** `test_a_quiet_tenant_gets_the_reserve_whichever_router_filled_the_rest` in `tests/test_fairness.py`.
+**Test.** `test_a_quiet_tenant_gets_the_reserve_whichever_router_filled_the_rest` in `tests/overload/test_fairness.py`.
 
 **Cost.** Routers link to each other even without a tenants file.

@@ -8,6 +8,6 @@
 
 **Fix.** A join may leave the reasoning at once only if the engine, allowed to write just the last word again, gives that as reasoning.
 
-**Test.** `tests/test_seams.py`.
+**Test.** `tests/bridges/test_seams.py`.
 
 **Cost.** One more short request at such a cut.

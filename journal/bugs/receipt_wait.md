@@ -8,6 +8,6 @@
 
 **Fix.** It is counted from the last tokens that the client has had. An unstreamed answer of several tokens has no such deadline. Where a client really has waited over 4.3 s for its last token, the deadline still comes first.
 
-**Test.** `test_so_it_does_if_the_routers_are_far_apart` in `tests/test_accounts.py`.
+**Test.** `test_so_it_does_if_the_routers_are_far_apart` in `tests/tenants/test_accounts.py`.
 
 **Cost.** A long answer's last byte can wait one round trip, up to 1.25 s, as a short one's does.

@@ -56,5 +56,5 @@ One with the first form refused nothing while there was room. It had one refusal
 
 **Still open.** Where other requests keep passing through the line, an overload fades as slowly as before. The refusals after a freeze of all engines were not traced.
 
-**Tests.** `test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for` in `tests/test_fairness.py` and `a_burst_is_not_shed_once_a_flood_has_left_the_line` in `routing/src/admission/line` show the fix. The test after the second is expected to fail.
-`test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/test_faults.py` keeps its mark, and may pass or fail.
+**Tests.** `test_an_engine_that_a_flood_has_left_takes_a_burst_that_it_has_time_for` in `tests/overload/test_fairness.py` and `a_burst_is_not_shed_once_a_flood_has_left_the_line` in `routing/src/admission/line` show the fix. The test after the second is expected to fail.
+`test_engines_refuse_nothing_after_an_overload_or_for_a_longer_route` in `tests/routing/test_faults.py` keeps its mark, and may pass or fail.

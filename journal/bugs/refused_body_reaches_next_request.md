@@ -8,4 +8,4 @@
 
 **Fix.** A connection that has carried a body is used again only after a success. Each error costs one new connection.
 
-**Test.** `tests/test_engine_framing.py`.
+**Test.** `tests/bridges/test_engine_framing.py`.

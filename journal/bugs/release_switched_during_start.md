@@ -14,6 +14,6 @@ identity. Remote code and other loaders are declined, and `--weights-version` no
 and `mtime` for innocence misses a rename that a new file follows. vLLM calls no method of a connector before it loads the weights, but it does import the module while it checks its
 configuration. So the import notes each step's inode in that configuration. Without such a note, a doubtful folder is declined.
 
-**Tests.** `test_weights_that_are_switched_during_the_start_are_declined`, and the lists of differences and of declined set-ups in `tests/test_plugin.py`.
+**Tests.** `test_weights_that_are_switched_during_the_start_are_declined`, and the lists of differences and of declined set-ups in `tests/storage/test_plugin.py`.
 
 **Cost.** Models with remote code or streamed weights move no blocks. On live vLLM a plain model still loaded 1,408 of 1,500 tokens from a peer and from the store, with log-probabilities within 0.00001 of a cold compute.

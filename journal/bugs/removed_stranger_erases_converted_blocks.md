@@ -8,7 +8,7 @@
 
 **Fix.** db27df5 was undone, but the same steps still erased the blocks in a cluster that had had any purge. Now no removal erases them. Every heir must have been purged by name, and the ledger notes whether a router has ever run without a file, in which case there are heirs that it cannot list.
 
-**Tests.** `test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one` and `test_blocks_that_name_no_owner_outlast_a_purge_of_those_who_never_had_one` in `tests/test_upgrade.py`.
+**Tests.** `test_blocks_that_name_no_owner_outlast_the_removal_of_a_name_that_never_had_one` and `test_blocks_that_name_no_owner_outlast_a_purge_of_those_who_never_had_one` in `tests/versions/test_upgrade.py`.
 
 **Cost.** [Removed tenants' blocks stay on disk](removed_heirs_stay_on_disk.md) until their names are purged. A cluster that has run without a file needs `--purge-unowned`.
 

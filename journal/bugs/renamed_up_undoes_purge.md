@@ -14,4 +14,4 @@ the same, so the store that was left out hears of the purge when it returns.
 
 **Cost.** A folder that an earlier release has used under two prefixes must lose one set before it starts.
 
-**Test.** `test_up_refuses_a_folder_whose_data_it_would_leave_behind` in `tests/test_folders.py`.
+**Test.** `test_up_refuses_a_folder_whose_data_it_would_leave_behind` in `tests/clusters/test_folders.py`.

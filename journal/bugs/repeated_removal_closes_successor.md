@@ -8,7 +8,7 @@
 
 **Fix.** The ledger notes that a removal was confirmed, and a later order for one of its ids says that it is a repeat. A router then adds only what its folder shows it to have read before it heard of the removal. The note is a twin of each closed number, since 0.2.0 would drop a new field. Asking only whether the id was closed would not do: a router that missed the first try must still close its keys at the second.
 
-**Test.** The three `test_a_repeated_removal_…` in tests/test_key_removals.py.
+**Test.** The three `test_a_repeated_removal_…` in tests/tenants/test_key_removals.py.
 
 **Cost.** A removal takes a second round of confirmations, and twice as many numbers in the ledger.
 

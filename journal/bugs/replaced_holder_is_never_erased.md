@@ -11,4 +11,4 @@ other keys for it. Otherwise it is removed after an hour. A guess alone starts t
 
 **Cost.** Each holder in doubt carries routers' consents. Without them all, its blocks stay on disk for an hour.
 
-**Test.** `test_a_cache_is_erased_once_every_router_has_read_the_hand_over` in `tests/test_holders.py`, and three in `crates/core/src/ledger/tests/lags.rs`.
+**Test.** `test_a_cache_is_erased_once_every_router_has_read_the_hand_over` in `tests/tenants/test_holders.py`, and three in `crates/core/src/ledger/tests/lags.rs`.

@@ -1,6 +1,6 @@
 # A replaced holder's blocks wait an hour beside a killed router
 
-**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/test_removals.py` tests both. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Edits no longer erase or record anything. A removal is a command that is never forgotten, and `status` counts what a deleted entry leaves. `tests/tenants/test_removals.py` tests both. What follows is from before that.
 
 **Found by** a second reader of the ledger's tests (a model), who saw that a check of erasure "at once" had been dropped from the seeded histories.
 

@@ -36,7 +36,7 @@ refused anyway. But a stream's id is a digest of those keys, so resuming while a
 it. Models now take the keys of any worker that has joined, and until one has, every request gets 503. The test is
 `test_a_stream_that_is_resumed_while_its_model_has_no_worker_is_told_to_retry`.
 
-**Tests.** `tests/test_mixed_fleet.py`, `tests/test_served_names.py` and `core/names/tests.rs`.
+**Tests.** `tests/routing/test_mixed_fleet.py`, `tests/models/test_served_names.py` and `core/names/tests.rs`.
 
 **Cost.** A starting router now waits before it tokenises, so its memo no longer fills while it catches up. Each
 request takes one more short lock, and a request for an engine one more for each try. The ledger grows by about 150

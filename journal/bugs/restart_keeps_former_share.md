@@ -10,7 +10,7 @@ with a smaller window got requests with a large `max_tokens` a 503. Both lasted 
 **Fix.** It names up to eight, by the lowest hashes of their names, and ends once all of those are back without it. Naming all would rewrite the ledger at every
 start. A version's new percentage also marks its earlier one as lost, which covers bridges with new names.
 
-**Tests.** `tests/test_changed_engines.py` and `a_versions_new_percentage_counts_at_once_though_its_engines_have_new_names`.
+**Tests.** `tests/models/test_changed_engines.py` and `a_versions_new_percentage_counts_at_once_though_its_engines_have_new_names`.
 
 **Cost.** Up to 40 bytes a sighting. Engines that return with a smaller window under new names are still waited for, since they look like additions. Of more than
 eight engines, the named ones may all give a thing up while another that has it is away.

@@ -21,7 +21,7 @@ that are out of reach count when a request's needs are set. Reading the code sho
 A session whose version has no engine large enough for it goes to a version that has. The other choices were a 400 for a
 prompt within the advertised window, or a 503 that never ends.
 
-**Tests.** `tests/test_mixed_fleet.py`, `test_an_adapter_and_a_window_wait_for_their_bridge_even_at_a_restarted_router`
+**Tests.** `tests/routing/test_mixed_fleet.py`, `test_an_adapter_and_a_window_wait_for_their_bridge_even_at_a_restarted_router`
 and `core/names/tests.rs`.
 
 **Cost.** If the large engines are retired and their bridges' names do not return, prompts that only they could take get

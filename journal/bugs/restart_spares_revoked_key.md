@@ -10,4 +10,4 @@
 
 **Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
 
-**Test.** In `tests/test_holders.py`.
+**Test.** In `tests/tenants/test_holders.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** A used engine's trial no longer overlaps the wait for routers.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/tenants/test_engine_owners.py.

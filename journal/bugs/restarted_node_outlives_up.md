@@ -10,6 +10,6 @@
 
 **Tried.** Tying every such node to `up` would end those that operators start from a copied `argv`, so only the very same `argv` counts. `up`'s lock alone would stop a restarted router after its workers, and let the next `up` start while a store still drains.
 
-**Test.** `test_a_node_that_was_restarted_by_its_argv_ends_with_up` and the next test, in `tests/test_monitoring.py`.
+**Test.** `test_a_node_that_was_restarted_by_its_argv_ends_with_up` and the next test, in `tests/operations/test_monitoring.py`.
 
 **Cost.** A sleeping thread in a restarted node. An earlier release cannot run this one's `argv`.

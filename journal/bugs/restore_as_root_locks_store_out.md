@@ -8,6 +8,6 @@
 
 **Fix.** They go to the owner of the files that they replace, or else of the folder. If all those are root's and the folder's group may write to it, they are opened to that group. A folder that the restore makes follows the one above it.
 
-**Test.** The first two in `tests/test_store_owners.py`.
+**Test.** The first two in `tests/storage/test_store_owners.py`.
 
 **Cost.** On a new volume, all of its group can read restored files, as Kubernetes would allow at the next mount.

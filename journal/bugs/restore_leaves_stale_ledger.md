@@ -10,6 +10,6 @@
 
 **Left alone.** A file that is missing or half copied, and one that knows something which the node does not. That may be the only copy, and the next start reads it. The next change to the ledger replaces any of them, as before.
 
-**Test.** `test_a_purge_outlasts_an_older_ledger_that_is_restored_under_a_running_store` in `tests/test_purges.py`.
+**Test.** `test_a_purge_outlasts_an_older_ledger_that_is_restored_under_a_running_store` in `tests/clusters/test_purges.py`.
 
 **Cost.** One `stat` each second on routers and stores.

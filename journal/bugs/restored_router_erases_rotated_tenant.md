@@ -1,6 +1,6 @@
 # A router that missed a whole rotation loses the cache if it is the first to read the next key
 
-**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). Not in 9bb35fe.
 

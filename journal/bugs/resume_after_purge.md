@@ -11,4 +11,4 @@ to compare. Hashing the tokens themselves would have made every stream tokenise 
 
 **Cost.** Such a resume tokenises its whole prompt. The hash in a digest has 64 bits, and not 128. A stream of an earlier release cannot be resumed.
 
-**Test.** `test_a_stream_can_be_resumed_after_a_purge` in `tests/test_purges.py`.
+**Test.** `test_a_stream_can_be_resumed_after_a_purge` in `tests/clusters/test_purges.py`.

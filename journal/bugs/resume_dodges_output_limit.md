@@ -8,6 +8,6 @@
 
 **Fix.** It is estimated, charged and logged.
 
-**Test.** `test_text_that_a_resumed_stream_repeats_is_counted` in `tests/test_accounts.py`.
+**Test.** `test_text_that_a_resumed_stream_repeats_is_counted` in `tests/tenants/test_accounts.py`.
 
 **Cost.** A client that resumes such a stream pays again for the text that it gets again.

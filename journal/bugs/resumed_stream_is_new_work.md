@@ -9,6 +9,6 @@ So the request goes ahead only to be tokenised, and then meets the door as new w
 **Fix.** A resumed stream counts as a conversation's turn, however little of it is cached. So it goes ahead of new work, and is still charged to its tenant's share.
 An accepted answer's priority would put any client that replays old ids ahead of every tenant. A turn's standing is only what a client can get anyway, by sending a cached prefix.
 
-**Test.** `test_a_stream_that_its_client_resumes_where_it_is_cold_goes_ahead_of_new_work` in `tests/test_fairness.py`.
+**Test.** `test_a_stream_that_its_client_resumes_where_it_is_cold_goes_ahead_of_new_work` in `tests/overload/test_fairness.py`.
 
 **Cost.** A client can have a cold prompt counted as a turn. Where turns alone overload the fleet, a resumed stream can be shed as they are.

@@ -18,9 +18,9 @@ A node is told of every change in what is retired.
 
 **Cost.** While a router that was killed stays away, a hand-over is erased an hour late. After that hour a cut can still cost a tenant its stored blocks. Deleting an entry and `purge` do not wait.
 
-**Tests.** `crates/core/src/ledger/tests/lags.rs`, and in `tests/test_tenants.py`, `test_a_router_and_a_store_that_slept_through_a_rotation_erase_nothing` and
+**Tests.** `crates/core/src/ledger/tests/lags.rs`, and in `tests/tenants/test_tenants.py`, `test_a_router_and_a_store_that_slept_through_a_rotation_erase_nothing` and
 `test_a_store_that_is_cut_off_with_a_router_that_missed_a_rotation_erases_nothing`.
 
 **A second form.** An independent test of the trails (by a model) found that a router whose saved ledger had no other router's seat took itself for the only one, and erased at its first reading. It now counts
-consents only while it has caught up with its nodes and one of them answers. `test_a_router_that_stopped_last_and_missed_a_rotation_erases_nothing` in `tests/test_holders.py` shows it. A router that is cut off
+consents only while it has caught up with its nodes and one of them answers. `test_a_router_that_stopped_last_and_missed_a_rotation_erases_nothing` in `tests/tenants/test_holders.py` shows it. A router that is cut off
 together with nodes that have never heard of the others still cannot know of them.

@@ -8,4 +8,4 @@
 
 **Fix.** The [list of members](purge_lost_with_every_ledger.md) records that the cell is struck off, and routers drop its dead addresses.
 
-**Test.** `test_a_cell_stays_forgotten_when_a_router_returns_with_an_old_folder` in `tests/test_members.py`.
+**Test.** `test_a_cell_stays_forgotten_when_a_router_returns_with_an_old_folder` in `tests/clusters/test_members.py`.

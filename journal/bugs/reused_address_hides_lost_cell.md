@@ -8,4 +8,4 @@
 
 **Fix.** Cells are on the ledger's [list of members](purge_lost_with_every_ledger.md), and each confirmation names the cell and router that gave it.
 
-**Test.** `test_a_lost_cell_is_pending_when_another_takes_its_address` in `tests/test_members.py`.
+**Test.** `test_a_lost_cell_is_pending_when_another_takes_its_address` in `tests/clusters/test_members.py`.

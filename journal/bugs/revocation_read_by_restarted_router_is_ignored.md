@@ -11,4 +11,4 @@
 
 **Fix.** With [one trail of claims](../holders-trail.md), an unchanged reading counts too, whether the router was restarted or paused. The [cost](lagging_router_skips_overlap.md) is that of the first attempt, and was accepted.
 
-**Tests.** `a_router_that_missed_a_keys_addition_is_the_only_one_to_read_its_revocation` in `crates/core/src/ledger/tests/lags.rs`, and `test_a_revocation_counts_at_a_router_that_missed_the_keys_addition` in `tests/test_holders.py`.
+**Tests.** `a_router_that_missed_a_keys_addition_is_the_only_one_to_read_its_revocation` in `crates/core/src/ledger/tests/lags.rs`, and `test_a_revocation_counts_at_a_router_that_missed_the_keys_addition` in `tests/tenants/test_holders.py`.

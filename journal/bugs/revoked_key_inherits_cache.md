@@ -26,6 +26,6 @@ Two look-alike histories now [end cold](lagging_file_erases_retried_rotation.md)
 
 These trails were later replaced by [one trail of claims](../holders-trail.md).
 
-**Tests.** `tests/test_holders.py`, and `test_a_key_whose_revocation_no_router_saw_is_a_strangers` in `tests/test_tenants.py`. The seeded test in
+**Tests.** `tests/tenants/test_holders.py`, and `test_a_key_whose_revocation_no_router_saw_is_a_strangers` in `tests/tenants/test_tenants.py`. The seeded test in
 `crates/core/src/ledger/tests/faults.rs` had looked for earlier holders' caches and wrong erasures only when calm. Its oracle now tracks what each node has been told,
 and checks both under every fault. It also checks that late files and cuts leave no cache cold in the end.

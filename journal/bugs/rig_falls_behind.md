@@ -8,7 +8,7 @@
 | `test_batch_work_takes_no_memory_that_interactive_work_awaits_at_another_router` | Its four interactive clients waited behind its 60 others for the interpreter, and left a second between requests. They got 8 to 19 of 40 answers on crowded cores, and 20 to 22 on free ones. It asks for 15 | It runs `alone` |
 | `test_a_burst_of_pictures_waits_for_the_link` and `test_a_large_event_is_not_held_back_by_lighter_responses_that_keep_coming` | One interpreter writes, carries and parses over 100 MB. On crowded cores it stalled, and the router found no worker. The second failed 3 of 24 runs | They run `alone`, as does the burst of large responses, which has the same rig |
 | `test_bodies_with_many_fields_do_not_hold_up_a_bridge` | Its engine answers no health check while it parses 300,000 fields | It runs `alone` |
-| Three tests of very large ledgers and files in `tests/test_large_ledger.py` | Probably a lack of CPU. Each failed once, on full cores | They run `alone` |
+| Three tests of very large ledgers and files in `tests/clusters/test_large_ledger.py` | Probably a lack of CPU. Each failed once, on full cores | They run `alone` |
 | `test_answers_are_the_same_to_the_byte_while_links_break_again_and_again` | Most of its 40 breaks met only dials, so a bridge lost fewer than the five links that the test demands | It goes on breaking them until each has lost five |
 
 No limit or workload is smaller than before.

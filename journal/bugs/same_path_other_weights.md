@@ -24,7 +24,7 @@ That shows nothing of its weights, but the answer is then wholly its own. llama.
 **Tried first.** Commit 41a2866b had engines score one text with `echo` and `logprobs`. That killed a CPU engine with `--enable-lora`, in `add_lora_logits`, whenever the text shared a batch.
 Its bound on the mean difference also took the ten-step fine-tune for the stock model, even from another path.
 
-**Tests.** `tests/test_weights.py` and `prints_tell_tuning_from_rounding_of_the_same_size`.
+**Tests.** `tests/models/test_weights.py` and `prints_tell_tuning_from_rounding_of_the_same_size`.
 
 **Cost.** About 1,900 prompt tokens at each start of an engine, which took 3 s on one core, and one short prompt a minute, with [more under load](reloaded_weights_share_stream.md). The print adds about 900 bytes to each report of load and to the start of each trail.
 Engines with another data type no longer share answers without a version, and kernels with a bias of their own could part them too. No GPU was tried. A split SGLang needs a version, since its decoder computes no prompt.

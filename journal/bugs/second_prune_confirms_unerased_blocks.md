@@ -8,6 +8,6 @@
 
 **Fix.** With nothing to list, `--yes` still has every member confirm the ledger.
 
-**Test.** `test_a_repeated_prune_waits_for_a_store_that_is_still_erasing` in `tests/test_members.py`.
+**Test.** `test_a_repeated_prune_waits_for_a_store_that_is_still_erasing` in `tests/clusters/test_members.py`.
 
 **Cost.** Such a prune also exits with 1 while a router is down.

@@ -1,6 +1,6 @@
 # Two rotations lose the cache beside a file that is two steps late and then skips
 
-**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** an independent test of the [trails](revoked_key_inherits_cache.md) (by a model).
 
@@ -14,4 +14,4 @@ The cache comes back if the late router reads BC too, which it does if each step
 
 **Cost.** None, since nothing was changed.
 
-**Test.** `test_two_rotations_keep_the_cache_beside_a_file_that_lags` in `tests/test_holders.py`, which is expected to fail.
+**Test.** `test_two_rotations_keep_the_cache_beside_a_file_that_lags` in `tests/tenants/test_holders.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # The seeded mix of stalls now and then refuses a plain request (one cause fixed)
 
-**Found by** `test_whatever_an_engine_answers_directly_is_answered_through_a_router[2]` in `tests/test_stalls.py`, in a full run of 0662a57 with a debug build on a quiet machine.
+**Found by** `test_whatever_an_engine_answers_directly_is_answered_through_a_router[2]` in `tests/bridges/test_stalls.py`, in a full run of 0662a57 with a debug build on a quiet machine.
 One plain stream of 30 tokens got "the workers that were tried did not answer in time", although round robin answered it.
 
 **Tracing it.** Its seed cannot replay it, since it runs on real clocks. But a run mostly sleeps, so three or four fit on one core. About 170 runs, most of seed 2, logged when each request reached which engine,

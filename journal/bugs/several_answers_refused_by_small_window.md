@@ -12,4 +12,4 @@ A fix needs the bridge to compare the engine's count of each prompt, plus the re
 
 **Test.** `test_a_request_for_several_answers_that_a_window_refuses_goes_to_the_larger`, which is expected to fail.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

@@ -8,7 +8,7 @@
 
 **Fix.** The bridge reads the flag and the limit from `/server_info`. If that page is missing, it assumes the flag and takes the limit from the window. An answer whose prompt is counted within eight tokens of the limit becomes a 400. The margin is for Kimi K3, whose count leaves out three. Streams are asked for counts in each event, so the error comes before the first token, and the bridge takes those counts out again.
 
-**Test.** `tests/test_truncation.py`.
+**Test.** `tests/bridges/test_truncation.py`.
 
 **Cost.** Only on such engines: the cut prompt is still computed, each event is parsed once more, and the last nine lengths that would fit are refused. A stream with no counts in its events, or a batch's later prompt, gets `event: error` instead. An unstreamed batch has only a sum, so it is refused if that reaches the limit and one of its texts has as many bytes.
 

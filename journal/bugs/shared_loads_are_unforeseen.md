@@ -6,4 +6,4 @@
 
 **Fix.** A request may also hit as far as it shares a prompt with one that its bridge is loading for. Allowing only for its own planned read, and one chunk more, had left three of the seven.
 
-**Test.** `test_requests_that_hit_what_another_has_loaded_are_no_sign_of_a_wrong_template`, in `tests/test_plugin_loads.py`.
+**Test.** `test_requests_that_hit_what_another_has_loaded_are_no_sign_of_a_wrong_template`, in `tests/storage/test_plugin_loads.py`.

@@ -1,6 +1,6 @@
 # Sign-ups cost other tenants their caches in an earlier release's late store
 
-**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/test_upgrade.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/versions/test_upgrade.py` tests it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). It came with [the fix for a leak](old_store_gives_cache_to_new_holder.md), and is not in 9bb35fe.
 

@@ -16,6 +16,6 @@ be done twice. A move is also priced without a copy from the silent worker, or f
 Sparing only streams then let one whose tokens were held for a `stop` string go back without end (`held_stream_goes_back_until_refused`, likewise). It keeps no spare once it has lost 2 s.
 The first reader also saw that half of the test's streams were over before its first pause. They now run at normal speed, and the test checks that none has ended.
 
-**Tests.** `test_streams_outlast_long_pauses_of_their_worker` in `tests/test_moves.py`, and the three on silent workers at the end of `routing/tests/waits.rs`.
+**Tests.** `test_streams_outlast_long_pauses_of_their_worker` in `tests/routing/test_moves.py`, and the three on silent workers at the end of `routing/tests/waits.rs`.
 
 **Cost.** The second worker's compute is wasted if the first wakes in time. A stream may go back several times to a worker that keeps pausing, before that reports a lower pace.

@@ -8,6 +8,6 @@
 
 **Fix.** Distance is told from silence: an arbiter whose greetings keep coming is waited for. A silent one is passed over, but keeps its link, and the question is withdrawn so that a late grant does not count. After 2 s without a verdict a router judges by its own copy. Judging alone after two rounds was considered, but then every distant router would judge alone, and a burst would get the limit once at each.
 
-**Test.** `test_far_routers_hold_no_request_for_long_and_still_share_one_limit` in `tests/test_accounts.py`. Its first draft sent the next round at once, and some tenants got one request too many: a sudden delay is a silence, in which routers judge apart, and their news was still on its way. Only a round trip to every router before each answer would close that.
+**Test.** `test_far_routers_hold_no_request_for_long_and_still_share_one_limit` in `tests/tenants/test_accounts.py`. Its first draft sent the next round at once, and some tenants got one request too many: a sudden delay is a silence, in which routers judge apart, and their news was still on its way. Only a round trip to every router before each answer would close that.
 
 **Cost.** A request can wait 2 s for its verdict.

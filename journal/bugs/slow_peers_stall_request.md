@@ -10,6 +10,6 @@ sends nine, and its first token queued behind them.
 
 **Fix.** The 1.2 s are now for all of a request's lookups together, until its next token. The same prompts took 4.2 s.
 
-**Tests.** `test_slow_links_between_routers_cost_a_request_one_wait` in `tests/test_waits.py`.
+**Tests.** `test_slow_links_between_routers_cost_a_request_one_wait` in `tests/routing/test_waits.py`.
 
 **Cost.** A request that has used that time up is placed on what its router knows, and may miss the cache.

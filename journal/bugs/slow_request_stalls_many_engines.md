@@ -10,4 +10,4 @@
 
 **Cost.** Fewer bystanders are cleared, and one that is not may ask only two engines. A request can hold attempts open in four engines, where it held two. The router's part was timed only [together with the other fixes](../cost-of-fixes.md), and the bridge's not at all.
 
-**Test.** `test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them` in tests/test_places.py.
+**Test.** `test_a_request_that_stalls_engines_reaches_two_though_streams_wait_in_them` in tests/bridges/test_places.py.

@@ -9,7 +9,7 @@ is that `TCP_USER_TIMEOUT` runs from the first of those resendings.
 
 **Fix.** A link that writes reads its round trip from the kernel once a second. Its limit is twice the pause that TCP would begin with, or a second if that is more.
 
-**Test.** `test_streams_outlast_a_round_trip_of_over_a_second` in `tests/test_round_trips.py`.
+**Test.** `test_streams_outlast_a_round_trip_of_over_a_second` in `tests/routing/test_round_trips.py`.
 
 **Under congestion.** A trial of 48 workers with a dip of 2 s ran with debug builds on three cores that it nearly filled. It had refusals in all three runs with this fix, while the machine was busy, and none in three runs without it, two of them on a quieter machine.
 Side by side, builds with and without it both held with 12 workers, and both had refusals with 24. So want of CPU is the likely cause, but no release build was tried.

@@ -8,7 +8,7 @@
 
 **Fix.** There are two. An engine that does not answer is *lost*, and its streams end within 10 s. One that answers but takes no step has *stalled*: it loses its credit after 2 s, and after 3 s is the routers' last resort and gets nothing more from its bridge. It keeps its answers for 90 s. A request with no token that is in a stalled engine asks one other engine, and keeps the first as a spare. Whichever begins first answers it.
 
-**Test.** `tests/test_stalls.py`, with the seeded mix at its end, and `routing/tests/engine.rs`.
+**Test.** `tests/bridges/test_stalls.py`, with the seeded mix at its end, and `routing/tests/engine.rs`.
 
 **Cost.** A stream on a scheduler that really has hung waits 90 s, where it waited 9. A request that stalls its engine can stall one more, and its prompt is then computed and metered twice.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_prompt_that_a_split_sglangs_smaller_prefiller_refuses_goes_to_the_larger`, which is expected to fail.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

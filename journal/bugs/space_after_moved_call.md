@@ -6,4 +6,4 @@
 
 **Fix.** The guess is gone. If the answer has had no words and no such space, the new engine begins at the tag that opens the call, so its parser sees no words either, and keeps or drops space as the first did. If it does see some, or there is no such tag, the answer is repeated from the first call. That was always exact, but makes the pause several times as long.
 
-**Tests.** `test_white_space_after_the_last_call_is_kept_without_repeating_the_others`, and the cases "a line after the calls" and "dropped lines", in `tests/test_moved_streams.py`.
+**Tests.** `test_white_space_after_the_last_call_is_kept_without_repeating_the_others`, and the cases "a line after the calls" and "dropped lines", in `tests/bridges/test_moved_streams.py`.

@@ -12,6 +12,6 @@ An answer that has lost half of its deadline moves to a worker that is a hundred
 
 **Rejected.** Counting every long pause in the short average. A worker would look half as fast just after each, however rare they were, and its streams would all move.
 
-**Tests.** `test_a_job_leaves_a_worker_whose_pauses_are_seconds_apart` in `tests/test_moves.py`, and the one in `scheduler/meter.rs`.
+**Tests.** `test_a_job_leaves_a_worker_whose_pauses_are_seconds_apart` in `tests/routing/test_moves.py`, and the one in `scheduler/meter.rs`.
 
 **Cost.** After two such pauses a worker looks slower for a while: at worst half as fast for 8 s.

@@ -24,4 +24,4 @@ One copy of the flood's, and the slices that the decoder computes itself, still 
 **Given up** on slow copies after that attempt, and on SGLang. Its prefiller caches nothing of a request that has no decoder, so a slice would need one, and would copy the whole prefix again each time.
 Without slices, a bridge cannot get a request past a prompt that the engine has begun.
 
-**Tests.** `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/test_fairness.py` passes on vLLM, and is expected to fail on SGLang. `tests/test_split_overload.py` has slow copies, and is expected to fail.
+**Tests.** `test_a_quiet_tenant_waits_for_no_whole_prompt_as_a_flood_reaches_a_split_pair` in `tests/overload/test_fairness.py` passes on vLLM, and is expected to fail on SGLang. `tests/models/test_split_overload.py` has slow copies, and is expected to fail.

@@ -21,4 +21,4 @@ had skipped, or the holder had begun only after the revocation. In a fourth way 
 
 **Second fix.** With [one trail of claims](../holders-trail.md), a stale file withdraws no claim of a router that has not stopped. [One case](hand_over_looks_like_rotation.md) stays.
 
-**Tests.** `a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked` and the next in `crates/core/src/ledger/tests/lags.rs`, and `test_a_new_router_on_a_stale_file_gives_a_revoked_key_no_cache` in `tests/test_holders.py`.
+**Tests.** `a_stale_file_does_not_excuse_a_hand_over_to_a_key_that_was_seen_to_be_revoked` and the next in `crates/core/src/ledger/tests/lags.rs`, and `test_a_new_router_on_a_stale_file_gives_a_revoked_key_no_cache` in `tests/tenants/test_holders.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The command checks each folder's lock with the same function. A `cluster.json` that is named as a file is taken as it is, since it may be a copy from another host.
 
-**Test.** `test_the_folder_of_an_up_that_was_killed_leads_to_no_other_cluster` in `tests/test_load.py`.
+**Test.** `test_the_folder_of_an_up_that_was_killed_leads_to_no_other_cluster` in `tests/routing/test_load.py`.
 
 **Cost.** A copy of a folder must now be named by its file.

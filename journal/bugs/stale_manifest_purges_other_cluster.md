@@ -12,4 +12,4 @@ addresses are its own. Handling SIGHUP would have cured one way of dying out of 
 
 **Cost.** Nodes that were started again by hand after their `up` died must be reached with `--admin`.
 
-**Test.** `test_the_folder_of_an_up_that_was_killed_does_not_lead_to_another_cluster` in `tests/test_folders.py`.
+**Test.** `test_the_folder_of_an_up_that_was_killed_does_not_lead_to_another_cluster` in `tests/clusters/test_folders.py`.

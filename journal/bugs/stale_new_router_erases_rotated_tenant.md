@@ -1,6 +1,6 @@
 # Stale new router erases rotated tenant
 
-**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Every version of a rotated entry has one id, so it does not matter which a router reads. The first two tests of `tests/tenants/test_holders.py` and the [histories](../identity.md#the-histories) test it. What follows is from before that.
 
 **Found by** an independent test of the second fixes to tenants (by a model). Against the last release: not in 9bb35fe.
 
@@ -15,4 +15,4 @@ exactly the same, and a hit would be [a leak](lagging_router_restores_revoked_ke
 
 **Cost.** That of [the trail of claims](../holders-trail.md), which has since replaced those trails: a few rotations beside a lagging or killed router start an empty cache.
 
-**Test.** `stale_new_router_erases_rotated_tenant` in `tests/test_holders.py`, which is expected to fail.
+**Test.** `stale_new_router_erases_rotated_tenant` in `tests/tenants/test_holders.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A router that missed a rotation before the upgrade costs the tenant its cache
 
-**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/test_upgrade.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/versions/test_upgrade.py` tests it. What follows is from before that.
 
 **Found by** an independent test of upgrades (by a model).
 

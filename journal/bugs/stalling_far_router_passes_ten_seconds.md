@@ -8,6 +8,6 @@
 
 **Fix.** The router knows up to what time it has been informed. A request needs only the news from before it came, unless a later sleep was long enough to end the links. All its waits end after 7 s. If the counts are still missing then it gets a 503, since judging without them could give a second minute. The router's own stall no longer counts as its arbiter's silence.
 
-**Test.** `test_a_far_router_that_keeps_stalling_answers_in_time` in `tests/test_accounts.py`.
+**Test.** `test_a_far_router_that_keeps_stalling_answers_in_time` in `tests/tenants/test_accounts.py`.
 
 **Cost.** The longest wait in that case is about 5 s. A request that was waiting for its verdict when a long pause began may get a 503.

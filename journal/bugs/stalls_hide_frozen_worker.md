@@ -9,6 +9,6 @@ waited 12.5 s.
 
 **Fix.** Only the stall itself is left out of the silence.
 
-**Test.** `test_a_router_that_stalls_now_and_then_still_leaves_a_frozen_worker` in `tests/test_router_pauses.py`.
+**Test.** `test_a_router_that_stalls_now_and_then_still_leaves_a_frozen_worker` in `tests/routing/test_router_pauses.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** While the lane is free the inbound link measures it, and a lagging job's estimate includes its copy.
 
-**Test.** `test_a_job_leaves_a_starved_worker_while_it_copies` in `tests/test_moves.py`.
+**Test.** `test_a_job_leaves_a_starved_worker_while_it_copies` in `tests/routing/test_moves.py`.
 
 **Cost.** None seen.

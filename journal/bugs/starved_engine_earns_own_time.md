@@ -10,7 +10,7 @@ included the ones in which nothing ran.
 **Fix.** A bridge notes when its timer is over 0.1 s late. That time does not count towards the 4 s, so the four streams are refused after 9.3 s.
 Prompts that are large by their length or their prediction keep all their time, as do slow prompts behind a bridge that runs.
 
-**Test.** `test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time` in `tests/test_faults.py`, and `time_that_a_bridge_loses_makes_no_small_prompt_large`.
+**Test.** `test_a_small_prompt_at_starved_engines_is_answered_or_refused_in_time` in `tests/routing/test_faults.py`, and `time_that_a_bridge_loses_makes_no_small_prompt_large`.
 
 **Cost.** If only the bridge is starved, a small prompt that its engine needs over 9.3 s for, against the prediction, may be refused.
 

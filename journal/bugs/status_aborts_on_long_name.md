@@ -10,4 +10,4 @@
 
 **Cost.** Such a row is out of line.
 
-**Test.** `test_status_shows_a_tenant_with_a_very_long_name` in `tests/test_slips.py`.
+**Test.** `test_status_shows_a_tenant_with_a_very_long_name` in `tests/operations/test_slips.py`.

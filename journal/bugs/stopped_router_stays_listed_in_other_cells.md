@@ -8,6 +8,6 @@
 
 **Fix.** It also sends the list to other cells' routers. `up`'s advice on having fewer stores now mentions `node forget`.
 
-**Test.** `test_a_cells_last_router_tells_other_cells_that_it_has_stopped` in `tests/test_members.py`.
+**Test.** `test_a_cells_last_router_tells_other_cells_that_it_has_stopped` in `tests/clusters/test_members.py`.
 
 **Cost.** A router may take up to half a second longer to stop while another cell is cut off.

@@ -10,6 +10,6 @@
 
 **What is left.** [A router with an empty folder](empty_router_believes_any_store.md) checks no seal.
 
-**Test.** `test_a_store_cannot_make_a_purge_up` in `tests/test_store_ledgers.py`.
+**Test.** `test_a_store_cannot_make_a_purge_up` in `tests/storage/test_store_ledgers.py`.
 
 **Cost.** A store of 0.2.0 that knows more than a running cluster needs `quillpath node admit`.

@@ -8,6 +8,6 @@
 
 **Fix.** The leaver notes which runs have arrived, and ends by logging how many blocks have not. Copies still evict nothing, because SIGTERM may be a restart.
 
-**Test.** `test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left` in `tests/test_store_handover.py`.
+**Test.** `test_a_store_that_leaves_full_ones_says_how_many_blocks_were_left` in `tests/storage/test_store_handover.py`.
 
 **Cost.** Stopping several stores together now leaves a warning in each one's log.

@@ -8,6 +8,6 @@
 
 **Fix.** What a home does not take goes to any store that has room, with the runs that it hangs from. Other stores find it there, and move it later. They try once more before copies become ordinary blocks.
 
-**Test.** `test_a_replacement_takes_what_full_stores_have_no_room_for` in `tests/test_store_handover.py`.
+**Test.** `test_a_replacement_takes_what_full_stores_have_no_room_for` in `tests/storage/test_store_handover.py`.
 
 **Cost.** A leaver keeps the id of each run that it has copied, and some ancestors are copied twice.

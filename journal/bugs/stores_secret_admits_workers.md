@@ -12,6 +12,6 @@ that, and `quillpath store-secret` prints it. A store with the whole secret stil
 
 **Rejected.** Asking workers for the block secret: routers do not have it, and nor do most bridges.
 
-**Tests.** `tests/test_secrets.py`, and one in `link/tests.rs`. They replace a test that gave router, store and bridge one file and wanted the bridge refused, which would refuse every bridge.
+**Tests.** `tests/clusters/test_secrets.py`, and one in `link/tests.rs`. They replace a test that gave router, store and bridge one file and wanted the bridge refused, which would refuse every bridge.
 
 **Cost.** One more file. A store still passes the ledger on, so whoever controls one can empty caches or disturb names, and it shares the admin token.

@@ -8,6 +8,6 @@
 
 **Fix.** [Going where its chance is best](lost_bet_shuns_sound_worker.md) had mended it before the lead was tried. The tester's case failed in 3 runs of 3 at 6be979a and 9bb35fe, and in none of 3 at e1ecde1, where its longest gap was 7.2 s.
 
-**Test.** `test_a_stream_outlasts_three_workers_that_are_starved_in_turn` in `tests/test_moves.py`, which fails at 6be979a.
+**Test.** `test_a_stream_outlasts_three_workers_that_are_starved_in_turn` in `tests/routing/test_moves.py`, which fails at 6be979a.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Considered.** Asking for usage in every event (`continuous_usage_stats`) would be exact. But with a reasoning parser, vLLM 0.32 then walks all the tokens so far in Python for each event (`count_reasoning_tokens`), so a long answer costs its server quadratic time. Scaling events by the engine's usual ratio would invent a bill.
 
-**Test.** `test_no_client_can_have_its_tokens_packed_into_fewer_events` and the three tests after it, in `tests/test_accounts.py`. On live vLLM with `--stream-interval 20`, four streams that were cancelled after 101 tokens, in 6 or 7 events, were logged with 99 to 101.
+**Test.** `test_no_client_can_have_its_tokens_packed_into_fewer_events` and the three tests after it, in `tests/tenants/test_accounts.py`. On live vLLM with `--stream-interval 20`, four streams that were cancelled after 101 tokens, in 6 or 7 events, were logged with 99 to 101.
 
 **Cost.** A client that sets the field gets more events than it asked for. A router parses each event of such a request. With 32 streams at once, that was within the noise of its 45 to 58 µs an event.

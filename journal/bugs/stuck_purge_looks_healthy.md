@@ -8,6 +8,6 @@
 
 **Fix.** A store that has left one change of the ledger unconfirmed for 10 s makes the cluster degraded, and is named.
 
-**Test.** `test_a_store_that_holds_up_purges_is_reported_until_it_is_repaired` in `tests/test_store_damage.py`.
+**Test.** `test_a_store_that_holds_up_purges_is_reported_until_it_is_repaired` in `tests/storage/test_store_damage.py`.
 
 **Cost.** A large store is also named while it simply needs longer to erase a tenant.

@@ -12,6 +12,6 @@
 
 **Tried.** Waiting 6.5 s for a silent arbiter, and keeping silent links for 7 s. With 5 s each way, tenants still passed their limit, since a question and its verdict take 10 s. And a paused arbiter then held its tenants' requests for 6.5 s.
 
-**Test.** `test_far_routers_hold_no_request_for_long_and_still_share_one_limit` in `tests/test_accounts.py` now sends three requests of each tenant at once, with no wait between rounds. `test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit` is expected to fail. The next test is the case with paused routers, which any fix must still serve.
+**Test.** `test_far_routers_hold_no_request_for_long_and_still_share_one_limit` in `tests/tenants/test_accounts.py` now sends three requests of each tenant at once, with no wait between rounds. `test_a_sudden_delay_of_seconds_gives_no_tenant_more_than_its_limit` is expected to fail. The next test is the case with paused routers, which any fix must still serve.
 
 **Cost.** When an arbiter is paused or cut off, its tenants' first requests wait 1.25 s in place of 0.5 s.

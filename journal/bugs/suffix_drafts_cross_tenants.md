@@ -26,4 +26,4 @@ An independent test (by a model) found that `--trust-engine-cache` skipped the t
 
 **Limits.** An engine that fails all eight attempts of a later trial serves only its owner until the next. No EAGLE or MTP drafter has been tried. A drafter that shares only prompts, or only after a match of over ten tokens, would pass.
 
-**Test.** tests/test_drafts.py.
+**Test.** tests/tenants/test_drafts.py.

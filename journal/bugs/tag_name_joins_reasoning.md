@@ -8,6 +8,6 @@
 
 **Fix.** A short tail must match once. Otherwise its part is repeated from the start.
 
-**Test.** `tests/test_seams.py`.
+**Test.** `tests/bridges/test_seams.py`.
 
 **Cost.** A sampled stream that is cut there may end in an error.

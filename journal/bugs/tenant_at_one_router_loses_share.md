@@ -8,7 +8,7 @@
 
 **Fix.** Every 0.2 s, routers send each other their tenants' usage on the links that limits use. A tenant's usage is the mean over the routers that are heard, and a share is judged against all that wait at any of them.
 
-**Test.** `test_a_tenant_that_keeps_to_one_router_gets_as_much_as_one_that_uses_all` in `tests/test_fairness.py`. The simulator's routers exchange the same reports.
+**Test.** `test_a_tenant_that_keeps_to_one_router_gets_as_much_as_one_that_uses_all` in `tests/overload/test_fairness.py`. The simulator's routers exchange the same reports.
 
 **Cost.** Five messages a second each way between any two routers, which name up to 1,024 tenants for each model. A router of 0.2.0 ignores them, and judges alone.
 

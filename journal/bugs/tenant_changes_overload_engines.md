@@ -9,7 +9,7 @@ Also, a request waited for that check during its turn. The queue took an unstrea
 
 **Fix.** The size of blocks also comes from the engine's events, so the prompts usually have 33 tokens. An unstreamed request's turn is timed from when it really is sent, and it is handed back if its deadline comes first.
 
-**Tests.** `tests/test_tenant_changes.py`, and `test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent`.
+**Tests.** `tests/tenants/test_tenant_changes.py`, and `test_requests_in_a_slowed_fleet_of_engines_hit_only_what_others_sent`.
 
 **Tried.** These are the refusals in a `--quick --bridged --only slow-fleet` run, on a crowded machine.
 

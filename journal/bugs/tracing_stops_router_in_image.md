@@ -8,6 +8,6 @@
 
 **Fix.** The router builds the client itself, from whatever authorities there are. The image gets the build stage's bundle. The image itself was not built for this.
 
-**Test.** `tests/test_trace_receivers.py`.
+**Test.** `tests/operations/test_trace_receivers.py`.
 
 **Cost.** With no authorities and a TLS receiver, the router starts, and its exports fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A router that restarted during a cut is noticed by its reset of the old link, or at 10 s, as at 9bb35fe. Behind a balancer, a node dials up to 40 times a second for the last 3 s of a silence. No request's path is touched.
 
-**Test.** `test_another_routers_welcome_ends_no_link_to_a_paused_one` in `tests/test_router_pauses.py`.
+**Test.** `test_another_routers_welcome_ends_no_link_to_a_paused_one` in `tests/routing/test_router_pauses.py`.

@@ -8,7 +8,7 @@ Half of the later turns were refused (124 of 241), against 151 of 231 under the 
 **Cause** (from reading). The door's line ranks requests only to shed them. A free seat goes to whichever request looks next, and openings are most of those.
 Pacing does not hold them back, since a prompt of under 2,048 tokens counts as short however slow the engine is. The door should call requests in the line's order.
 
-**Test.** `tests/test_engine_overload.py`.
+**Test.** `tests/overload/test_engine_overload.py`.
 
 **Closed** by [calling requests in the line's order, and forgiving idle tenants sooner](../order.md).
 

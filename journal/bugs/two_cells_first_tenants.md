@@ -10,4 +10,4 @@
 
 **Rejected.** Keeping records within a cell would hand an engine that moves between cells to a second tenant. Asking every cell first would let a lost cell hold up the first request.
 
-**Test.** `test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_cells` in tests/test_cell_differences.py, and `test_engines_that_may_share_a_cache_serve_neither_of_two_first_tenants` in tests/test_engine_past.py.
+**Test.** `test_engines_of_one_tenant_serve_someone_after_two_came_first_in_different_cells` in tests/cells/test_cell_differences.py, and `test_engines_that_may_share_a_cache_serve_neither_of_two_first_tenants` in tests/test_engine_past.py.

@@ -9,7 +9,7 @@
 **Fix.** A store does not know a block's kind, but every release has filed the block under a name that covers it. So stores now also announce the name of each chunk's last block, in two new events.
 Bridges say in their offers which kinds they load, and a router derives the names from that. An engine's score and plan count only its own kinds, and `/explain` credits a store with what any engine can load. Nothing on disk changes.
 
-**Tests.** `tests/test_store_credit.py`, and `test_each_engines_score_counts_only_the_stored_blocks_of_its_kind`.
+**Tests.** `tests/storage/test_store_credit.py`, and `test_each_engines_score_counts_only_the_stored_blocks_of_its_kind`.
 
 **Cost.** An engine's chunk takes a second entry of 8 bytes in the index, and two events that are not merged with their neighbours. A lookup takes one more hash and probe for each stored chunk and candidate. We did not time it.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The bridge notes for each unstreamed request whether its prompt must be published, and compares that with the engine's last event at each review. The work is in the bridge, which was [not timed](../cost-of-fixes.md).
 
-**Test.** `test_a_hung_engine_with_events_holds_no_two_requests_past_ten_seconds` in tests/test_places.py.
+**Test.** `test_a_hung_engine_with_events_holds_no_two_requests_past_ten_seconds` in tests/bridges/test_places.py.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_split_sglang_whose_windows_differ_answers_a_chat_that_fits_both`, which is expected to fail without a limit.
 
-**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/test_windows.py` has the tests that replace these.
+**Closed.** A name now has [one window](../one-window.md), so nothing chooses among them. `tests/models/test_windows.py` has the tests that replace these.

@@ -8,6 +8,6 @@
 
 **Fix.** A system error on a folder that exists is retried every second. One that cannot be made is still a quick error. The folder's own path is resolved first.
 
-**Test.** `test_a_store_waits_for_a_ledger_that_it_cannot_read_yet` in `tests/test_store_handover.py`, and `a_folder_behind_a_link_counts_as_the_stores_own` in `crates/server/src/store/tests/losses.rs`.
+**Test.** `test_a_store_waits_for_a_ledger_that_it_cannot_read_yet` in `tests/storage/test_store_handover.py`, and `a_folder_behind_a_link_counts_as_the_stores_own` in `crates/server/src/store/tests/losses.rs`.
 
 **Cost.** The store is not ready while it waits.

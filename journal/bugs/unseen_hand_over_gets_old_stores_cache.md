@@ -1,6 +1,6 @@
 # A hand-over while the router is replaced gives the new holder an earlier release's cache
 
-**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/test_upgrade.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/versions/test_upgrade.py` tests it. What follows is from before that.
 
 **Found by** an independent test of the operator's tools (by a model). 9bb35fe has it too.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The router waits up to 3 s for the old share to leave those descriptions.
 
-**Test.** `test_a_share_that_is_unset_is_printed_as_every_cells_bridges_have_it` in `tests/test_members.py`.
+**Test.** `test_a_share_that_is_unset_is_printed_as_every_cells_bridges_have_it` in `tests/clusters/test_members.py`.
 
 **Cost.** It waits all 3 s if the bridges ask for that very share.

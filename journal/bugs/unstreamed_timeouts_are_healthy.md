@@ -8,6 +8,6 @@
 
 **Fix.** An unstreamed request times out too, after time for its likely answer at an assumed 50 tokens a second.
 
-**Test.** `test_clients_that_time_out_make_an_outage` in `tests/test_monitoring.py`.
+**Test.** `test_clients_that_time_out_make_an_outage` in `tests/operations/test_monitoring.py`.
 
 **Cost.** Clients that give up on an unusually long or slow answer count as timed out.

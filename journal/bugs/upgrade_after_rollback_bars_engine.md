@@ -14,4 +14,4 @@
 
 **Cost.** Direct use of the engine around a rollback goes unnoticed, as it did in 0.2.0.
 
-**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/test_engine_owners.py.
+**Closed.** [An owner is declared](../declared-owners.md), and no past is rebuilt. The tests are in tests/tenants/test_engine_owners.py.

@@ -1,6 +1,6 @@
 # A tenant that was shut out when 4998ff3 stopped loses its cache in the upgrade
 
-**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/test_upgrade.py` tests it. What follows is from before that.
+**Closed** by [declared identity](../identity.md). Only a migrated entry reaches an earlier release's cache, whenever its store joins. `tests/versions/test_upgrade.py` tests it. What follows is from before that.
 
 **Found by** an independent test of upgrades (by a model).
 

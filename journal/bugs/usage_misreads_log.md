@@ -8,6 +8,6 @@
 
 **Fix.** Both are parsed, and a line that fails is counted as damaged. Carriage returns end lines.
 
-**Test.** The `only-cr` and `local-times` cases in `tests/test_usage.py`, and `test_a_line_whose_outcome_or_zone_is_unknown_is_damaged`.
+**Test.** The `only-cr` and `local-times` cases in `tests/tenants/test_usage.py`, and `test_a_line_whose_outcome_or_zone_is_unknown_is_damaged`.
 
 **Cost.** Parsing a time for each line.

@@ -16,7 +16,7 @@ now wait until every worker with a lease has answered that change. The answer co
 
 **Cost.** One more lookup of the key for each attempt. After an edit of its keys, a tenant waits for one round trip to the workers, or up to 2.5 s if one has just fallen silent.
 
-**Test.** The two tests that end in `gives_a_waiting_request_no_hit` in `tests/test_holders.py`.
+**Test.** The two tests that end in `gives_a_waiting_request_no_hit` in `tests/tenants/test_holders.py`.
 
 **That test was wrong at first.** With no further sleep, its shorter case failed 6 runs of 32, and 1 of 40 at 6be979a. In all nine failures that were read, the request came about 0.3 s after the revoking edit and 20 ms before the router
 took the file in. So it was checked against a reading in which its key was still the first holder's, within the half second that an edit is allowed. The router now sleeps half a second more, which is still well within its lease.

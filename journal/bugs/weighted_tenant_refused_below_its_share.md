@@ -17,6 +17,6 @@
 That charge is all that tells a flood from a quiet tenant, so a flood with a large weight then passed for one. A limit on the divisor would mend the tester's case and not that of the next weight. It was not tried,
 and each of several routers sees only a few of a flood's requests, so it may not be safe either.
 
-**Test.** `test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one` in `tests/test_open_waits.py` shows it.
+**Test.** `test_a_tenant_with_several_long_prompts_gets_its_share_beside_tenants_with_one` in `tests/overload/test_open_waits.py` shows it.
 
 **Closed** by [calling requests in the line's order, and forgiving idle tenants sooner](../order.md).

@@ -10,7 +10,7 @@
 
 **Rejected.** Concluding only what holds in every order. Thirty requests that come together to eight seats would then all be in doubt, and plain overload would have no deadline. Taking doubtful requests back and sending them again would settle it, but restarts grammars and relies on a prompt abort. Neither was built.
 
-**Tests.** tests/test_places.py, and core/engine/queue/oracle.rs, whose model engine knows the truth. The model found three mistakes in the first draft:
+**Tests.** tests/bridges/test_places.py, and core/engine/queue/oracle.rs, whose model engine knows the truth. The model found three mistakes in the first draft:
 
 - Turns that were sent in one instant were ordered by ticket, though hits go first.
 - Counting other clients' later arrivals missed those that came as another left. Now any change makes them all rivals.

@@ -9,6 +9,6 @@
 **Fix.** Names and versions come [from the ledger](restart_answers_with_other_model.md), and an engine
 [that has only just linked](restart_sees_part_of_engines.md) takes no other version's sessions.
 
-**Test.** The long pause in `tests/test_mixed_fleet.py`.
+**Test.** The long pause in `tests/routing/test_mixed_fleet.py`.
 
 **Cost.** None of its own.

@@ -8,6 +8,6 @@
 
 **Fix.** Routers can tell, by counting. A stand-in worker whose secret is not its model's most common one is told of no stores, from its first message on. It still answers requests. Bridges need no rule, since their blocks' names cover the secret.
 
-**Test.** `test_a_worker_with_another_block_secret_spoils_no_stored_block` in `tests/test_store_handover.py`.
+**Test.** `test_a_worker_with_another_block_secret_spoils_no_stored_block` in `tests/storage/test_store_handover.py`.
 
 **Cost.** In a tie no worker of that model uses the stores. A router counts all workers at each join and departure. A wrong secret that is alone, or in the majority, cannot be told from a deliberate change, which `lone_wrong_secret_replaces_records.md` takes up.

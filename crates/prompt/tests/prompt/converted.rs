@@ -1,6 +1,6 @@
 //! A converted request reaches the model whole, whatever its template, or is refused.
 //!
-//! `tests/test_sdk_fields.py` tries each field alone. These are the parts that depend on others.
+//! `tests/api/test_sdk_fields.py` tries each field alone. These are the parts that depend on others.
 
 use quillpath_core::model::ModelSpec;
 use quillpath_prompt::{BadRequest, Body, Dialect, Kind};

@@ -9,12 +9,11 @@ import socket
 import stat
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import first_token
 import next_release
 import pytest
-from cluster import binary, eventually, request
+from cluster import ROOT, binary, eventually, request
 from engines import Answer, ask, await_plugins, await_saves, holders, metric, running, token_ids
 from hazards import ENGINE_TOKENS, HAZARDS, Trial
 
@@ -32,7 +31,7 @@ def start(tmp_path):
     """Starts an engine for each list of flags."""
 
     def start(*engines):
-        command = [sys.executable, str(Path(__file__).with_name("fake_vllm.py"))]
+        command = [sys.executable, str(ROOT / "tests/fake_vllm.py")]
         command += ["--port={port}", "--socket={socket}", f"--tokens={ENGINE_TOKENS}"]
         command += [f"--weights={folder_of_weights(tmp_path / 'weights', 'first')}"]
         return running([[*command, f"--name=engine-{n}", *it] for n, it in enumerate(engines)], 2)

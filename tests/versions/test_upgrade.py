@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from clients import KEYS, complete, expected, quillpath, sources, text_of
-from cluster import eventually, up
+from cluster import ROOT, eventually, up
 from fleet import ask, credit, metric
 from releases.record import AFTER, BEFORE, FLAGS, REQUESTS, TRUNK, add_engine, ask_engine
 from tenancy import cached, list_keys, send, swap
@@ -25,7 +25,7 @@ SLOW = ["--speed", 0.1]
 
 
 def archive(release):
-    return Path(__file__).parent / f"releases/{release}.tar.gz"
+    return ROOT / f"tests/releases/{release}.tar.gz"
 
 
 def unpack(release, folder):

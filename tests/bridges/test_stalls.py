@@ -526,7 +526,7 @@ def lost_of_a_mix(nodes, pool, seed, **delays):
 def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes, pool, seed):
     """Each awkward request is short enough to be begun again after a stall, wherever it lands.
 
-    tests/test_open_stalls.py has the same mix with longer delays.
+    tests/bridges/test_open_stalls.py has the same mix with longer delays.
     """
     assert not lost_of_a_mix(nodes, pool, seed, grammar=1.5, kernel=2.5, adapter=1)
 

@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from cluster import up
+from cluster import ROOT, up
 from test_store_handover import save, start
 
 
@@ -12,7 +12,7 @@ from test_store_handover import save, start
 def calls(tmp_path, monkeypatch):
     """Traces the nodes that start from now on, and gives their (call, start, end, path) so far."""
     library, log = tmp_path / "syncs.so", tmp_path / "syncs.log"
-    source = Path(__file__).with_name("syncs.c")
+    source = ROOT / "tests/syncs.c"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     traced = {"LD_PRELOAD": library, "SYNCS_LOG": log, "SYNCS_FAIL": tmp_path / "fail"}
     for name, value in traced.items():

@@ -4,17 +4,17 @@ import json
 import re
 import shutil
 from functools import partial
-from pathlib import Path
 
 import anthropic
 import pytest
+from cluster import ROOT
 from engine import MODEL
 from fleet import ask, known_bug, promise
 from test_stalls import bridged
 
 QUESTION = {"role": "user", "content": "Go."}
 UNTRUSTED = {"QUILLPATH_TRUST_TEMPLATE": "false"}
-VOCABULARY = Path(__file__).parents[1] / "crates/prompt/vocabulary/tokenizer.json"
+VOCABULARY = ROOT / "crates/prompt/vocabulary/tokenizer.json"
 
 
 def answering(nodes, *deltas, finish="stop", tokens=3, owner="vllm", **ending):

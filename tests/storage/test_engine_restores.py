@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from clients import quillpath
-from cluster import eventually
+from cluster import ROOT, eventually
 from engines import ask, await_saves, metric, running, token_ids
 from hazards import ENGINE_TOKENS
 from test_plugin import TOKENS, folder_of_weights
@@ -22,7 +22,7 @@ TAG_BYTES = 25
 
 @pytest.fixture
 def fleet(tmp_path):
-    engine = [sys.executable, str(Path(__file__).with_name("fake_vllm.py")), "--name=engine-0"]
+    engine = [sys.executable, str(ROOT / "tests/fake_vllm.py"), "--name=engine-0"]
     engine += ["--port={port}", "--socket={socket}", f"--tokens={ENGINE_TOKENS}"]
     engine += [f"--weights={folder_of_weights(tmp_path / 'weights', 'first')}"]
     with running([engine], 1) as started:

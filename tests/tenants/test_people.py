@@ -11,7 +11,6 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
-from pathlib import Path
 
 import anthropic
 import openai
@@ -65,7 +64,7 @@ def named(*people):
 
 @contextlib.contextmanager
 def real_provider(address, algorithm):
-    argv = ["node", Path(__file__).with_name("provider.mjs"), PACKAGES, address, algorithm]
+    argv = ["node", ROOT / "tests/provider.mjs", PACKAGES, address, algorithm]
     with subprocess.Popen(argv) as process:
         try:
             eventually(lambda: status_of(f"http://{address}/jwks") == 200, "the provider", 60)
