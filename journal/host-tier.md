@@ -56,6 +56,22 @@ No drafter was run there, so a real lookahead has not been tried. Nor has sparse
 
 On 0.32, latent attention missed the script's limit of a tenth of a wrong block's drift. So did the older connector, with 0.019: vLLM's own hit differs so from its recompute.
 
+One later run of EAGLE had five other texts, though every first token was right. With no plug-in at all, 15 of 150 answers differed when three shared steps, so that is vLLM's own fault on a CPU.
+With one request a step, all 48 were the same.
+
+`hazards.py --tier` passed all ten on 0.36 with a tiny model, before the last change below. With SmolLM2 on crowded cores it has not passed: its first run found the second fault below, and its second was refused with 429s.
+
+## Beside the connector
+
+One engine on one busy core loaded two prompts of 4,000 tokens in turn, eight times a run, with room for 1.15 of them in its cache and in its host tier.
+
+| First token | A recompute | From the store | A local hit |
+|---|--:|--:|--:|
+| The connector, two runs | 6.8 to 9.9 s | 0.18 to 0.51 s | 0.14 to 0.45 s |
+| The tier, one run | 7.7 to 8.3 s | **0.9 to 2.4 s** | 0.20 to 0.89 s |
+
+Five of the tier's loads took 2.3 s, which looks like the 2 s wait for room.
+
 ## What went wrong on the way
 
 | What we did | What happened | Now |

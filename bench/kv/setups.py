@@ -40,7 +40,13 @@ SETUPS = {
 DRAFTING = '--speculative-config={{"num_speculative_tokens": 2, "method": {}}}'
 TIER_SETUPS = {
     "ngram": ["plain", EXACT, DRAFTING.format('"ngram", "prompt_lookup_max": 3')],
-    "eagle": ["plain", EXACT, DRAFTING.format(f'"eagle", "model": "{peers.FOLDER}/tiny-eagle"')],
+    # On a CPU, vLLM 0.32 itself gives other texts when it drafts for several requests in a step.
+    "eagle": [
+        "plain",
+        EXACT,
+        ALONE,
+        DRAFTING.format(f'"eagle", "model": "{peers.FOLDER}/tiny-eagle"'),
+    ],
 }
 # A host tier with room for a few documents.
 HOST_BYTES = defaultdict(lambda: 16 << 20, states=12 << 20, fp8=4 << 20, fp8_e5m2=4 << 20)
