@@ -111,3 +111,19 @@ Routers also take the time of the hung copy for an unstreamed answer's own, so a
 - No health is kept for a pair. If two vLLMs cannot reach each other, each request fails or waits there once and is then computed whole. SGLang's [try another pair](bugs/sglang_pair_is_cut.md) after 3 s.
 
 **A hung copy was now and then never given up.** The bridge takes its own probes off the engine's count of waiting requests, so one reading could show a deferred request with none waiting. That passed for the copy's end. A deferred request now always counts as waiting.
+
+## The rules in detail
+
+Engines pair if they have the same reasoning parser, and the same weights. `quillpath status` names one that has no partner.
+Give them the same chat template too. A decoder takes blocks only if both engines make the same tokens of the request. Otherwise its bridge logs a warning: vLLM's decoder computes the prompt itself, and on SGLang the request needs another pair.
+A chat that SGLang's `/tokenize` does not take gets an error, which can be every chat before 0.5.23.
+
+vLLM's decoder computes a prompt itself if it lacks no more than a quarter (256 to 2,048 tokens), if prefillers are busy, or if a copy hangs. With no decoder, a prefiller answers.
+
+A prefiller gives the decoder a *ticket* for the prompt's blocks, and keeps them for a *lease*. A copy that outlasts the lease would get another prompt's blocks.
+So the bridge first asks the decoder for one token with the ticket, and goes on only if that comes within half of the lease.
+Each copy has a salt of its own, so no other request can hit it. Leave decoders' prefix caching on, or they compute each prompt again.
+A prefiller pins blocks until they are read or the client leaves. After a crash it does so until `kv_lease_duration` ends. Keep that at 30 s or more before vLLM 0.36, and leave `bidirectional_kv_xfer` off.
+Bridges count hand-overs in `quillpath_bridge_tickets_total`. With `QuillpathTier`, prefillers use the store too.
+
+The figures under "When it pays" are from commit 7be5c759. Decoders then reused copied blocks for later turns, and they no longer do.
