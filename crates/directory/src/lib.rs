@@ -76,8 +76,7 @@ use quillpath_node::{clock, mint};
 const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
-/// With fewer workers, or for longer, snapshots do not wait for more nodes to join.
-const CROWD: usize = 16;
+/// Snapshots wait no longer for more nodes to join.
 const LONGEST_LINKING: Duration = Duration::from_secs(12);
 /// Nodes that keep joining, or whose snapshots keep failing, do not hold a router back for ever.
 const LONGEST_START: Duration = Duration::from_secs(60);
@@ -307,9 +306,10 @@ impl Directory {
         loop {
             tokio::time::sleep(CHORE_INTERVAL).await;
             let (mut members, now) = (self.members.lock(), clock::now());
+            let is_linking = now - started < LONGEST_LINKING && members.is_linking(now);
             self.enrol(&members);
             // In this order, workers have been told of a store by the time that it is ready.
-            members.tell(now);
+            members.tell(is_linking, now);
             self.vet(&mut members, &*watcher, now);
             self.spread(&mut members, now);
             members.welcome_credited(&self.leases, now);
@@ -324,9 +324,6 @@ impl Directory {
                 let is_ready = self.peers.allow_serving(has_indexed, linked);
                 self.ready.store(is_ready || age >= LONGEST_START, Ordering::Release);
             }
-            let is_linking =
-                age < LONGEST_LINKING && workers >= CROWD && !members.have_all_joined(now);
-            self.is_linking.store(is_linking, Ordering::Relaxed);
             is_large |= workers >= self.partition_from_workers;
             if is_large {
                 self.peers.link(&network, members.routers());
@@ -334,7 +331,9 @@ impl Directory {
             drop(members);
             self.trunks.paths.lock().is_large = is_large;
             self.trunks.post(FromRouter::Fingerprint(self.ledger.fingerprinted().1));
-            self.review_partitions(has_indexed, now);
+            // In this order, workers know their partitions before they are asked for snapshots.
+            self.review_partitions(has_indexed, is_linking, now);
+            self.is_linking.store(is_linking, Ordering::Relaxed);
         }
     }
 

@@ -24,6 +24,11 @@ const ROUTER_LISTING: Duration = Duration::from_secs(25);
 const MAX_ROUTERS: usize = 1024;
 /// While nodes join more often than this, more are taken to be on their way.
 const JOINING_LULL: Duration = Duration::from_millis(250);
+/// A fleet is linking while so many nodes, and one in so many, have joined in the last second or
+/// are about to. The few that come late are not waited for.
+const CROWD: usize = 16;
+const CROWD_IN: usize = 16;
+const CROWD_TIME: Duration = Duration::from_secs(1);
 /// Each that joins is told all, and may add to the news. So the others are told less often meanwhile.
 const PAUSES_WHILE_JOINING: u32 = 4;
 /// Newcomers whose events are lost or late may answer and yet never be credited. They are not waited
@@ -118,7 +123,8 @@ pub struct Members {
     slots_made: u32,
     /// Nodes that the router has yet to catch up with, and whether each answers.
     newcomers: BTreeMap<Slot, bool>,
-    last_join: Time,
+    /// When the latest joined, oldest first.
+    joins: VecDeque<Time>,
     /// The nodes that have just been welcomed, and have yet to say hello.
     pub expected: usize,
     /// The looks since a node joined, sent part of a snapshot or gained credit.
@@ -131,7 +137,8 @@ pub struct Members {
     store_slots: BTreeSet<Slot>,
     /// When each router was last vouched for.
     routers: BTreeMap<Arc<str>, Time>,
-    /// What every node has been told.
+    /// What a node that joins is told, and what all others have been.
+    fleet: Fleet,
     told: Fleet,
     /// Until then it is not told of a change that leaves the stores as they are.
     next_fleet: Time,
@@ -210,7 +217,9 @@ impl Members {
         self.slots.insert(node.member.name.clone(), slot);
         self.nodes.insert(slot, node);
         self.newcomers.insert(slot, true);
-        (self.last_join, self.fruitless_looks) = (now, 0);
+        while self.joins.pop_front_if(|at| now - *at > CROWD_TIME).is_some() {}
+        self.joins.push_back(now);
+        self.fruitless_looks = 0;
         self.set_answering(slot, true);
         Ok(slot)
     }
@@ -240,7 +249,7 @@ impl Members {
     }
 
     fn fleet_for(&self, slot: Slot) -> FromRouter {
-        let mut fleet = self.told.clone();
+        let mut fleet = Fleet { routers: self.told.routers.clone(), ..self.fleet.clone() };
         if self.outvoted.contains(&slot) {
             fleet.stores.clear();
             fleet.is_outvoted = true;
@@ -312,7 +321,13 @@ impl Members {
 
     /// Whether no more nodes seem to be on their way.
     pub fn have_all_joined(&self, now: Time) -> bool {
-        self.expected == 0 && now - self.last_join >= JOINING_LULL
+        self.expected == 0 && self.joins.back().is_none_or(|&at| now - at >= JOINING_LULL)
+    }
+
+    /// Whether much of a fleet is on its way.
+    pub fn is_linking(&self, now: Time) -> bool {
+        let recent = self.joins.len() - self.joins.partition_point(|&at| now - at > CROWD_TIME);
+        !self.have_all_joined(now) && recent + self.expected >= CROWD.max(self.count() / CROWD_IN)
     }
 
     /// Whether routine news may follow that which was told `at` that time.
@@ -453,7 +468,9 @@ impl Members {
     }
 
     /// Tells every node, if the cluster is not as they were last told.
-    pub fn tell(&mut self, now: Time) {
+    ///
+    /// While a fleet `is_linking`, its size and its stores grow all the time. Those wait for the end.
+    pub fn tell(&mut self, is_linking: bool, now: Time) {
         self.note_awaited(now);
         self.routers.retain(|_, vouched| now - *vouched < ROUTER_LISTING);
         let withdrawn = self.all_stores().map(|it| it.1).filter(|it| it.is_withdrawn);
@@ -464,11 +481,15 @@ impl Members {
             is_outvoted: false,
             withdrawn: withdrawn.map(|it| it.member.clone()).collect(),
         };
-        let is_pressing =
-            fleet.stores != self.told.stores || fleet.withdrawn != self.told.withdrawn;
-        if (is_pressing || fleet != self.told && now >= self.next_fleet)
-            && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone()))
-        {
+        let (told, has_paused) = (&self.told, now >= self.next_fleet);
+        // Those who have joined since know of stores that the others do not.
+        let has_loss = self.fleet.stores.iter().any(|it| !fleet.stores.contains(it));
+        let is_due = has_loss
+            || fleet.withdrawn != told.withdrawn
+            || has_paused && fleet.routers != told.routers
+            || !is_linking && (fleet.stores != told.stores || has_paused && fleet != *told);
+        self.fleet = fleet.clone();
+        if is_due && let Ok(frame) = Frame::new(&FromRouter::Fleet(fleet.clone())) {
             (self.told, self.next_fleet) = (fleet, now + gossip_pause(self.routers.len()));
             for (&slot, node) in &self.nodes {
                 if self.outvoted.contains(&slot) {

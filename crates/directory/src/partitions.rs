@@ -93,8 +93,9 @@ impl Followed {
 }
 
 impl Directory {
-    /// Decides what to follow, and tells the workers and the peers.
-    pub(super) fn review_partitions(&self, has_caught_up: bool, now: Time) {
+    /// Decides what to follow, and tells the workers and the peers. While the fleet `is_linking`, each
+    /// peer that is met changes that, so the workers are told only at the end.
+    pub(super) fn review_partitions(&self, has_caught_up: bool, is_linking: bool, now: Time) {
         let (followed, leases) = (&self.followed, &self.leases);
         let (scopes, wanted) = &mut *followed.scopes.lock();
         let mut coverage = Coverage { stores: followed.stores(), ..scopes.coverage(leases, now) };
@@ -109,10 +110,12 @@ impl Directory {
             self.trunks.post_promptly(FromRouter::Coverage(coverage));
         }
         let nodes = followed.nodes.read();
-        for slot in scopes.changes(new, leases, now) {
+        for slot in if is_linking { Vec::new() } else { scopes.changes(new, leases, now) } {
             let (_, sender) = &nodes.by_slot[&slot];
             let _ = sender.send(&FromRouter::Follow(new));
-            let _ = sender.send(&FromRouter::Probe(now));
+            if leases.is_credited(slot, now) {
+                let _ = sender.send(&FromRouter::Probe(now));
+            }
         }
     }
 

@@ -53,7 +53,7 @@ impl Scopes {
         coverage
     }
 
-    /// The workers to tell now that `wanted` are followed. Probe each of them afterwards.
+    /// The workers to tell now that `wanted` are followed. Then probe those that are credited.
     pub fn changes(&mut self, wanted: Partitions, leases: &Leases, now: Time) -> Vec<Slot> {
         if self.all_told == Some(wanted) {
             return Vec::new();
