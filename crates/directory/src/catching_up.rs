@@ -106,14 +106,18 @@ impl Directory {
         }
     }
 
+    /// Those that have lately been heard of, and those of this cell that the ledger lists.
+    pub(super) fn likely_routers(&self) -> Vec<Arc<str>> {
+        let (ledger, seat) = (self.ledger.get(), self.seat());
+        let listed = ledger.members.disks.listed();
+        let ours = listed.filter(|it| seat.as_ref().is_some_and(|seat| seat.here.has(it)));
+        let routers = ours.filter_map(|it| Some(it.post()?.address.clone()));
+        BTreeSet::from_iter(routers.chain(self.routers())).into_iter().collect()
+    }
+
     async fn keep_asking(&self, network: &Network) {
         loop {
-            let (ledger, seat) = (self.ledger.get(), self.seat());
-            let listed = ledger.members.disks.listed();
-            let ours = listed.filter(|it| seat.as_ref().is_some_and(|seat| seat.here.has(it)));
-            let routers = ours.filter_map(|it| Some(it.post()?.address.clone()));
-            let routers = BTreeSet::from_iter(routers.chain(self.routers()));
-            join_all(routers.iter().map(|it| self.trade_ledgers(network, it))).await;
+            join_all(self.likely_routers().iter().map(|it| self.trade_ledgers(network, it))).await;
             sleep(RETRY_INTERVAL).await;
         }
     }

@@ -97,7 +97,7 @@ impl Directory {
             }
             _ => {}
         }
-        word.coverage.inspect(|&coverage| self.peers.heard(router, coverage));
+        self.peers.heard(router, word.coverage);
     }
 
     /// The trunk to another router has closed.

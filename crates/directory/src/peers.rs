@@ -93,10 +93,13 @@ impl Peers {
         }
     }
 
-    /// A peer's coverage counts only while it can be asked.
-    pub fn heard(&self, peer: &Arc<str>, coverage: Coverage) {
-        if let Some(Some(_line)) = self.lines.lock().get(peer) {
-            self.ownership.wait().lock().heard(peer, coverage);
+    /// A peer's coverage counts only while it can be asked. Until then it is like one that has just
+    /// started, whose share is kept for it.
+    pub fn heard(&self, peer: &Arc<str>, coverage: Option<Coverage>) {
+        if let Some(ownership) = self.ownership.get() {
+            let lines = self.lines.lock();
+            let coverage = coverage.filter(|_| lines.get(peer).is_some_and(Option::is_some));
+            ownership.lock().heard(peer, coverage.unwrap_or_default());
         }
     }
 

@@ -140,9 +140,9 @@ impl Directory {
 
     fn dial_trunks(self: &Arc<Self>, network: &Network, courier: &Arc<Courier>) {
         let is_large = self.trunks.paths.lock().is_large;
-        for address in
-            self.routers().into_iter().filter(|it| is_large || *it != network.advertised())
-        {
+        // A router that starts must not wait to be told, or its dials would queue behind the fleet's.
+        let routers = if self.is_ready() { self.routers() } else { self.likely_routers() };
+        for address in routers.into_iter().filter(|it| is_large || *it != network.advertised()) {
             self.trunks.dialled.lock().entry(address.clone()).or_insert_with(|| {
                 tokio::spawn(self.clone().subscribe(network.clone(), address, courier.clone()));
                 None

@@ -99,6 +99,7 @@ struct Memory {
     events: Mutex<(Vec<Event>, Vec<Event>)>,
     load: Mutex<Load>,
     routers_lost: AtomicU64,
+    snapshots: AtomicU64,
 }
 
 impl Holder for Memory {
@@ -107,6 +108,7 @@ impl Holder for Memory {
     }
 
     fn snapshot(&self) -> (Vec<Event>, Vec<Event>) {
+        self.snapshots.fetch_add(1, Ordering::Relaxed);
         let (pending, contents) = &mut *self.events.lock();
         (std::mem::take(pending), contents.clone())
     }
@@ -322,6 +324,34 @@ fn events_loads_and_jobs_flow_until_the_worker_dies() {
         assert!(!router.credits(0));
         soon(|| router.directory.index().worker_blocks() == 0);
     }
+}
+
+#[test]
+fn routers_that_ask_together_share_a_walk_over_a_cache_until_it_changes() {
+    let routers = Vec::from_iter((0..6).map(|_| Router::start()));
+    let worker = Node::ready("worker", &Vec::from_iter(&routers));
+    assert!(worker.memory.snapshots.load(Ordering::Relaxed) < routers.len() as u64);
+    for (prompt, router) in (0..).zip(routers) {
+        // Every other change is still pending when the router asks.
+        let mut events = worker.memory.events.lock();
+        events.0.push(stored(prompt));
+        events.1.push(stored(prompt));
+        drop(events);
+        (prompt % 2 == 0).then(|| worker.uplink.changed());
+        let router = router.restart();
+        soon(|| (0..=prompt).all(|it| router.credits(it)));
+    }
+}
+
+#[test]
+fn a_crowd_that_links_with_a_store_is_told_of_it_and_credited() {
+    let router = Router::start();
+    let start = |name: String| Node::start(&name, &name, &[&router.address]);
+    let workers = Vec::from_iter((0..24).map(|it| start(format!("worker-{it}"))));
+    (0..).zip(&workers).for_each(|(prompt, worker)| worker.change(stored(prompt)));
+    let _store = start("store".into());
+    soon(|| workers.iter().all(|it| it.stores() == ["store"] && it.uplink.is_ready()));
+    soon(|| (0..24).all(|prompt| router.credits(prompt)));
 }
 
 #[test]

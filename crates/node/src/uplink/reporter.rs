@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quillpath_core::Time;
 use quillpath_core::wire::FleetSize;
 use quillpath_core::wire::Partitions;
-use quillpath_core::wire::{Incarnation, Repair, ToRouter};
+use quillpath_core::wire::{Event, Incarnation, Repair, Role, ToRouter};
 use quillpath_index::stream::{self, SNAPSHOT_WINDOW_BYTES};
 use tokio::sync::watch;
 
 use super::{Holder, RouterId, Shared};
 use crate::clock::{self, Alarm};
 use crate::link::{self, Sender};
+
+/// Routers that start together ask for their snapshots within so long of each other.
+const CONTENTS_KEPT_FOR: Duration = Duration::from_secs(3);
 
 struct Link {
     sender: Sender<ToRouter>,
@@ -40,11 +44,14 @@ pub struct Reporter {
     holder: Arc<dyn Holder>,
     /// Held from taking the holder's events until they are numbered, which keeps them in order.
     state: Mutex<stream::Reporter<RouterId, Link>>,
+    /// What the holder had after the last events that were taken, and when it was last asked for.
+    contents: Mutex<Option<(Vec<Event>, Time)>>,
 }
 
 impl Reporter {
     pub fn new(shared: Arc<Shared>, holder: Arc<dyn Holder>) -> Self {
-        Self { state: Mutex::new(stream::Reporter::new(shared.incarnation)), shared, holder }
+        let state = Mutex::new(stream::Reporter::new(shared.incarnation));
+        Self { state, shared, holder, contents: Mutex::default() }
     }
 
     pub async fn run(self: Arc<Self>) {
@@ -70,8 +77,25 @@ impl Reporter {
         let (shared, state) = (&self.shared, &mut *self.state.lock());
         let has_changed = shared.changed.swap(false, Ordering::AcqRel);
         let (events, load) = (self.holder.take_events(), self.holder.load());
+        self.contents
+            .lock()
+            .take_if(|it| !events.is_empty() || clock::now() - it.1 > CONTENTS_KEPT_FOR);
         state.drop_batches(shared.batches_to_drop.swap(0, Ordering::AcqRel));
         link::at_once(|| state.report(clock::now(), events, load, has_changed));
+    }
+
+    /// Like [`Holder::snapshot`], but walks over a cache that has not changed only once.
+    fn cut(&self) -> (Vec<Event>, Vec<Event>) {
+        let (kept, mut pending) = (&mut *self.contents.lock(), self.holder.take_events());
+        let contents =
+            kept.take().filter(|_| pending.is_empty()).map(|it| it.0).unwrap_or_else(|| {
+                let (more, contents) = self.holder.snapshot();
+                pending.extend(more);
+                contents
+            });
+        // A store's are too large to copy.
+        *kept = (self.shared.role != Role::Store).then(|| (contents.clone(), clock::now()));
+        (pending, contents)
     }
 
     async fn hurried(&self) {
@@ -129,11 +153,11 @@ impl Reporter {
     }
 
     pub fn follow(&self, router: RouterId, partitions: Partitions) {
-        self.state.lock().follow(router, partitions, || self.holder.snapshot());
+        self.state.lock().follow(router, partitions, || self.cut());
     }
 
     pub fn repair(self: &Arc<Self>, router: RouterId, link: &Sender<ToRouter>, repair: Repair) {
-        if self.state.lock().repair(router, repair, || self.holder.snapshot()) {
+        if self.state.lock().repair(router, repair, || self.cut()) {
             let (reporter, link) = (self.clone(), link.clone());
             self.shared.spawn(async move {
                 while reporter.state.lock().continue_snapshot(router) {
