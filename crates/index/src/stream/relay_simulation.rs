@@ -60,6 +60,8 @@ struct Wire {
     down: Pipe<FromRouter>,
     /// When the router last had a message or a keep-alive.
     pulse: Duration,
+    /// When the node last had a message.
+    heard: Duration,
 }
 
 impl Wire {
@@ -108,7 +110,12 @@ impl Node {
         }
         let Self { reporter, cache, wires, .. } = self;
         for (router, wire) in wires.iter_mut().enumerate() {
+            let is_resending = wire.up.stalled_until > now && !wire.up.in_flight.is_empty();
+            if is_resending && now - wire.heard > PROBE_INTERVAL + STEP {
+                reporter.bypass(router);
+            }
             while let Some(message) = wire.down.next(now) {
+                wire.heard = now;
                 match message {
                     FromRouter::Probe(sent) => _ = reporter.probed(router, sent, false),
                     FromRouter::Hush(sent) => _ = reporter.probed(router, sent, true),
@@ -582,8 +589,8 @@ fn a_fleet_of_ten_thousand_starts_idles_and_keeps_the_five_seconds() {
 }
 
 /// The `fault` is given the first node's relay, another router, and the time at which to end. The
-/// other routers may see that node with a `lag`.
-fn costs_the_others_nothing(lag: Duration, fault: impl Fn(&mut Fleet, usize, usize, Duration)) {
+/// other routers must see that node as it was within a second.
+fn costs_the_others_nothing(fault: impl Fn(&mut Fleet, usize, usize, Duration)) {
     for seed in 0..40 {
         let mut fleet = Fleet::new(seed);
         let [relay] = fleet.links_in_use()[0][..] else { panic!("seed {seed}: no single relay") };
@@ -600,7 +607,8 @@ fn costs_the_others_nothing(lag: Duration, fault: impl Fn(&mut Fleet, usize, usi
             let is_kept = others.clone().all(|router| fleet.is_credited(router, 0));
             assert!(is_kept, "seed {seed}: credit lapsed at {:?}", fleet.now);
             held.push(fleet.nodes[0].cache.held);
-            let recent = &held[held.len().saturating_sub(lag.div_duration_f32(STEP) as usize)..];
+            let recent =
+                &held[held.len().saturating_sub(secs(1).div_duration_f32(STEP) as usize)..];
             let is_recent = others.clone().all(|router| recent.contains(&fleet.credit(router)[0]));
             assert!(
                 is_recent || held.len() == recent.len(),
@@ -615,33 +623,25 @@ fn costs_the_others_nothing(lag: Duration, fault: impl Fn(&mut Fleet, usize, usi
 
 #[test]
 fn a_killed_relay_costs_no_credit_and_no_replay() {
-    costs_the_others_nothing(secs(1), |fleet, relay, _, until| {
-        fleet.restart(relay, until - fleet.now)
-    });
+    costs_the_others_nothing(|fleet, relay, _, until| fleet.restart(relay, until - fleet.now));
 }
 
 #[test]
 fn a_frozen_relay_costs_no_credit_and_no_replay() {
-    costs_the_others_nothing(secs(1), |fleet, relay, _, until| {
-        fleet.routers[relay].paused_until = until
-    });
+    costs_the_others_nothing(|fleet, relay, _, until| fleet.routers[relay].paused_until = until);
 }
 
 #[test]
 fn a_relay_that_is_cut_off_from_one_router_costs_no_credit_and_no_replay() {
-    costs_the_others_nothing(secs(1), |fleet, relay, other, until| {
-        fleet.trunks[other][relay].stall(until)
-    });
-    costs_the_others_nothing(secs(1), |fleet, relay, other, until| {
+    costs_the_others_nothing(|fleet, relay, other, until| fleet.trunks[other][relay].stall(until));
+    costs_the_others_nothing(|fleet, relay, other, until| {
         fleet.trunks[other][relay].down.stalled_until = until
     });
 }
 
 #[test]
 fn a_relay_that_is_cut_off_from_its_worker_costs_no_credit_and_no_replay() {
-    costs_the_others_nothing(2 * PROBE_INTERVAL, |fleet, relay, _, until| {
-        fleet.nodes[0].wires[relay].stall(until)
-    });
+    costs_the_others_nothing(|fleet, relay, _, until| fleet.nodes[0].wires[relay].stall(until));
 }
 
 #[test]

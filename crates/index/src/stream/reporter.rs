@@ -90,16 +90,20 @@ impl<R, L: Link> Feed<R, L> {
         self.outlet.send_in_order(self.publisher.echo(sent));
     }
 
-    /// Goes back to the router's own link, and returns whether that is a change.
-    ///
     /// A router notices one missing echo, so it has had the one before. The batches since then may be
-    /// lost, or still with the relay. They are sent again, which spares a gap.
+    /// lost, or still with the relay. They are sent again on its own link, which spares a gap.
+    fn repeat_relayed(&mut self) {
+        let batches = self.outlet.parcel.as_ref().and(self.publisher.replay(self.echoed[0] + 1));
+        batches
+            .into_iter()
+            .flatten()
+            .for_each(|it| self.outlet.link.send(ToRouter::Report(it.clone())));
+    }
+
+    /// Goes back to the router's own link, and returns whether that is a change.
     fn go_direct(&mut self) -> bool {
-        let was_relayed = self.outlet.parcel.take().is_some();
-        if was_relayed && let Some(batches) = self.publisher.replay(self.echoed[0] + 1) {
-            batches.for_each(|batch| self.outlet.send_in_order(batch.clone()));
-        }
-        was_relayed
+        self.repeat_relayed();
+        self.outlet.parcel.take().is_some()
     }
 
     /// The router has asked for something on its own link, where nothing overtakes the answer.
@@ -277,6 +281,13 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn doubt(&mut self, relay: R) {
         let behind = self.feeds.values_mut().filter(|it| it.relay == Some(relay));
         behind.for_each(|it| it.outlet.link.set_vouched_for(false));
+    }
+
+    /// What is sent to `relay` does not arrive. Its routers would notice only after new blocks are due.
+    /// They get just those, since all workers going direct would deepen a stall.
+    pub fn bypass(&mut self, relay: R) {
+        let behind = self.feeds.values_mut().filter(|it| it.relay == Some(relay));
+        behind.for_each(Feed::repeat_relayed);
     }
 
     /// Sends every event since the last call, the load, and then the echoes that are owed.

@@ -566,6 +566,11 @@ impl<T: DeserializeOwned> Receiver<T> {
         if self.peer.is_proxied { Duration::MAX } else { self.pulse.silence(period) }
     }
 
+    /// Whether the other host has left bytes unacknowledged for so long that TCP sends them again.
+    pub fn is_resending(&self) -> bool {
+        self.pulse.is_resending()
+    }
+
     /// The next message, or `None` once the link has closed. Cancel-safe.
     pub async fn recv(&mut self) -> Option<T> {
         let message = poll_fn(|cx| self.poll_recv(cx)).await;

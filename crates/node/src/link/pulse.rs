@@ -30,6 +30,10 @@ impl Pulse {
         }
     }
 
+    pub fn is_resending(&self) -> bool {
+        info(self.socket).tcpi_retransmits > 0
+    }
+
     pub fn silence(&mut self, period: Duration) -> Duration {
         if self.period.replace(period) != Some(period) {
             self.ask(period, RETRY);

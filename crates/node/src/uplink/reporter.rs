@@ -152,6 +152,10 @@ impl Reporter {
         self.state.lock().doubt(relay);
     }
 
+    pub fn bypass(&self, relay: RouterId) {
+        self.state.lock().bypass(relay);
+    }
+
     pub fn follow(&self, router: RouterId, partitions: Partitions) {
         self.state.lock().follow(router, partitions, || self.cut());
     }

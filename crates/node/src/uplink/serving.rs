@@ -72,6 +72,10 @@ impl Dialler {
                 () = alarm.at(next_check), if is_watched => {
                     let lateness = clock::now() - next_check;
                     next_check = next_check + lateness + CHECK_INTERVAL;
+                    // A relay that is only late still has its kernel answer, so this feeds no overload.
+                    if is_relay && receiver.is_resending() {
+                        self.reporter.bypass(router);
+                    }
                     let has_jobs = self.shared.ties.has_jobs(incarnation);
                     if is_hushed && !has_jobs && receipt.is_terminated() {
                         (silence, doubt) = (Duration::ZERO, Duration::ZERO);
