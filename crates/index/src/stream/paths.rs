@@ -290,6 +290,16 @@ mod tests {
     }
 
     #[test]
+    fn a_link_never_rests_on_echoes_that_renew_another_slots_lease() {
+        let (mut paths, leases) = (Paths { is_large: true, ..Paths::default() }, Leases::default());
+        let (node, now) = (Incarnation(0), Time::ZERO + Duration::from_secs(100));
+        (0..ROUTERS).for_each(|it| _ = paths.open(Incarnation(it.into())));
+        let links = [0, 1].map(|it| OwnLink { slot: Slot(it), passed: now, missed: 0 });
+        links.iter().for_each(|it| paths.join(node, it.slot));
+        assert_eq!(links.map(|it| paths.step(node, it, &leases, now)), [Step::Probe, Step::Hush]);
+    }
+
+    #[test]
     fn few_workers_go_direct_when_all_relays_are_late_and_all_when_that_lasts() {
         let few = 2 * WORKERS / ROUTERS;
         assert_eq!(direct_after_all_relays_stop(), [few, few, few, few, few, few, few, WORKERS]);
