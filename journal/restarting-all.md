@@ -21,7 +21,15 @@ A profile of the first 9 s was flat, with 55 to 60% in the workers: 2.6 ms for e
 | 2 | While a fleet links, workers are not told of each store, size and peer that a router meets. Snapshots do not wait for the last few nodes |
 | 3 | A starting router dials the routers in its ledger at once, and keeps a share for each that it hears. A worker walks its cache once for all the snapshots that are asked for together |
 
-RESULTS
+| Full size, under load | Before | Step 1, two runs | All steps, three runs | Target |
+|---|--:|--:|--:|--:|
+| The last router is ready after, s | 31.6, 34 | 15.8, 17.1 | 15.1, 12.6, 11.0 | |
+| Within the limits after, s | Never | 16, 20 | **15, 13, 11** | 10, missed |
+| Refused, of 48,000 | 15,928, 21,540 | 13,188, 13,153 | 14,055, 12,299, 10,082 | |
+| Computed over never seen | 1.5 | 1.23, 1.27 | 1.31, 1.19, 1.16 | |
+
+The columns had different machines, and the first is from the earlier entries. About 6,000 more requests died with their routers in each run. The slowest of the last three runs had the most time withheld by its host.
+Linking now ends after 8 to 10 s, and snapshots take 2 to 4 s more. A start took 11.7 to 15.5 s, and one router's restart 2.0 s with no refusal. We did not run the stall again.
 
 | Scaled, one run each | Before | Step 1 | Step 2 | Step 3 |
 |---|--:|--:|--:|--:|
@@ -35,6 +43,7 @@ Step 2 gained nothing that these runs can show.
 ## What is left
 
 - Linking is 14 or more wakings of a worker for each pair. A worker that slept between rounds while it linked would share them among its routers. We did not try it, since a worker takes its own lateness for a slow host.
+- A restart opens 211,000 connections, of which the fleet needs 115,000. Thousands of requests wait at one router meanwhile, so many of the rest are probably clients' retries.
 - A router answers after 10 s even if it is not ready. Those requests scatter, and slow the last snapshots.
 - Some routers begin 2 s after the others. We think that they wait for their ledger, whose dials are not patient.
 
@@ -52,6 +61,8 @@ The fault checks found a new block credited after 1.2 s, against a promise of 1 
 | Routers give up 0.9 s after an echo | Any delay of 0.15 s would send a worker direct at every router |
 | The worker goes direct when TCP resends to its relay | Built first. A stall of all links would then send every busy worker direct, past the routers' limit |
 | **It only repeats its latest batches on the routers' own links** | A busy relay's kernel still acknowledges, so only real loss does this. A proxy hides the cut |
+
+With it, `bench/run faults --quick --large` held in one run. The breach needs a block just after the cut, so the simulation is the better proof.
 
 ## Credit from any state
 
@@ -74,3 +85,4 @@ We did not cut it. At full size and 1,500 chats a second, 24 routers use 9.8 cor
 | Index | 0.16 | 0.35 |
 
 So all work on the fleet's reports is 2.7 cores, and the target needs 4 fewer. The clients' threads alone use more than four whole routers. Scaled profiles of the streams' thread are half kernel, which we take to be the trunks' 40 writes a second for each pair of routers.
+At 40,000 a second on many machines, with step 1, streams, loads and the index took 11 of the routers' 74 cores, and the clients' threads 60.
