@@ -62,6 +62,10 @@ The commands are safe to repeat, and `purge` also takes one of the tenant's keys
 - `purge` is given a name that no router or store knows, with or without a tenants file. It then purges nothing. They know a name that is in a router's file, has made a request since a router started, has blocks in a store, or has been purged before. Add `--unlisted` if it is no slip;
 - `tenant remove` is given an old copy of the file, and a router serves the name's next holder.
 
+## Drains
+
+A drain goes by the worker's name, or in a `--group` by the engine's address or pod. For a loopback engine in a group, it goes by the bridge's host name too. The command exits with 0 once the worker has no job from any router, and every router and store has saved the order.
+
 ## Models' names
 
 | Who defines a name | When |
