@@ -70,7 +70,8 @@ One engine on one busy core loaded two prompts of 4,000 tokens in turn, eight ti
 | The connector, two runs | 6.8 to 9.9 s | 0.18 to 0.51 s | 0.14 to 0.45 s |
 | The tier, one run | 7.7 to 8.3 s | **0.9 to 2.4 s** | 0.20 to 0.89 s |
 
-Five of the tier's loads took 2.3 s, which looks like the 2 s wait for room.
+Five of those loads took 2.3 s. A trace showed each evicting the start of its own prompt, and then waiting for room to load it again.
+That start is now pinned, and two more loads took 0.21 and 0.70 s. A prompt that exceeds the whole tier no longer waits for room: six at once had led to 429s.
 
 ## What went wrong on the way
 

@@ -110,10 +110,22 @@ def test_the_start_of_a_prompt_stays_in_the_host_tier_until_its_end_can_be_saved
         await_free_rows(fleet.direct[0])
 
 
+def test_a_load_does_not_evict_the_start_of_its_own_prompt(start):
+    with start(PLAIN) as fleet:
+        prompt, _ = saved(fleet), saved(fleet)
+        await_free_rows(fleet.direct[0])
+        answer = ask(fleet.url, "engine-0", prompt)
+        assert answer.sources == sources(fast=1664, store=LOADED - 1664)
+        assert answer.text == right(fleet, prompt)
+
+
 def test_loads_that_exceed_the_host_tier_give_right_answers_and_free_it(start):
     with start(PLAIN, [*PLAIN, "--tokens=2048"]) as fleet, ThreadPoolExecutor() as pool:
         prompts = 2 * [saved(fleet) for _ in range(3)]
         answers = list(pool.map(lambda it: ask(fleet.url, "engine-1", it), prompts))
+        assert {it.ending for it in answers} == {"whole"}, (
+            fleet.logs / "requests.jsonl"
+        ).read_text()
         assert [it.text for it in answers] == [right(fleet, it) for it in prompts]
         assert any(it.sources["store"] + it.sources["peer"] for it in answers)
         await_free_rows(fleet.direct[1])

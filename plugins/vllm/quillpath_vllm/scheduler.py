@@ -259,6 +259,7 @@ class Scheduler:
             return True
         if self._awaits_room(it, end - first):
             return True
+        it.hold.gather([it.hit])
         if load := self.cache.reserve(it.request, it.names, it.hit, range(first, end)):
             self.loads[name] = load
             self.unanswered.add(name)
@@ -267,6 +268,8 @@ class Scheduler:
         return load is not None
 
     def _awaits_room(self, it: Open, blocks: int) -> bool:
+        if isinstance(self.found, str) or len(it.names) > self.found.engine_blocks:
+            return False
         for load in self.loads.values():
             blocks += max(0, load.wanted.stop - max(load.wanted.start, load.reached))
         may_come_free = self.loaded or self.prefilling or self.holds_blocks()
