@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options that were tried
 | [fleet-links](fleet-links.md) | Why do 24 routers sink a fleet? The ledger's gossip, timeouts and a lease for every pair. Of two designs, we chose a relay |
 | [relays](relays.md) | How do more routers cost a worker nothing? It reports through one, and routers share a trunk |
 | [fleet-joining](fleet-joining.md) | How does a fleet start and recover? Slowness closes no link, and a stream goes on over the next |
+| [restarting-all](restarting-all.md) | Why did a restart of all routers never recover? They could not reach each other behind the fleet's dials |
 | [lost-credit](lost-credit.md) | What does a router do without its leases? It keeps streams in place, and holds what it cannot place |
 | [placing-sessions](placing-sessions.md) | Where does a new session begin? Where it evicts least |
 | [moving-jobs](moving-jobs.md) | Does moving queued jobs raise the rate? No, so it was left out |
