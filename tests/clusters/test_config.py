@@ -3,7 +3,9 @@
 import json
 import os
 import subprocess
+import tempfile
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from cluster import Node, binary, eventually, up
@@ -188,3 +190,26 @@ def test_engines_follow_the_file_and_a_broken_edit_changes_nothing(nodes, tmp_pa
             eventually(lambda: live_ports(router) == ports(second, third), "the exchange")
             eventually(lambda: "log-format needs a restart" in log(), "the warning")
         assert answers and all(it.is_whole for it in answers)
+
+
+@pytest.mark.parametrize("start", [of_bridge, of_up])
+def test_no_engine_joins_under_a_version_that_the_file_no_longer_has(nodes, tmp_path, start):
+    old, new = nodes.engine(), nodes.engine(weights="new")
+    file = tmp_path / "quillpath.toml"
+    file.symlink_to("..data/quillpath.toml")
+
+    def mount(text):
+        """As the kubelet replaces a ConfigMap's files."""
+        folder = Path(tempfile.mkdtemp(dir=tmp_path))
+        (folder / file.name).write_text(text)
+        (tmp_path / "..next").symlink_to(folder)
+        (tmp_path / "..next").replace(tmp_path / "..data")
+
+    mount(listing(old) + "weights-version = 'v1'")
+    with start(nodes, file) as (router, log):
+        eventually(lambda: ask(router, [1]).status == 200, "an answer")
+        mount(listing(new) + "weights-version = 'v2'")
+        eventually(lambda: "weights-version needs a restart" in log(), "the edit to be judged")
+        assert "keeping the last good" in log()
+        mount(listing(old, new) + "weights-version = 'v1'")
+        eventually(lambda: live_ports(router) == ports(old, new), "an edit of the engines alone")

@@ -5,7 +5,8 @@ use std::ffi::OsString;
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
+use clap::CommandFactory;
 use quillpath_bridge::Args;
 
 use super::config::Config;
@@ -51,18 +52,31 @@ impl Origin {
 
     fn read_again(&self, take: impl FnOnce(Command) -> Result<()>) -> Result<()> {
         let cli = Cli::read(self.argv.clone()).map_err(|it| anyhow!(super::cause(&it)))?;
-        take(cli.command)?;
         let flags = |it: &Config| {
             let fixed = it.settings.iter().filter(|it| !LIVE.contains(&&*it.key));
             BTreeSet::from_iter(fixed.map(|it| (it.key.clone(), it.flags.clone())))
         };
         let (old, new) = (flags(&self.config), cli.origin.map(|it| flags(&it.config)));
         let new = new.unwrap_or_default();
-        for key in BTreeSet::from_iter(old.symmetric_difference(&new).map(|it| &it.0)) {
+        let changed = Vec::from_iter(old.symmetric_difference(&new));
+        // A new engine would join under the version, model or owner that the file no longer has.
+        if let Some((key, _)) = changed.iter().find(|(key, flags)| is_for_bridges(key, flags)) {
+            bail!("the change to {key} needs a restart, and until then no engine can change");
+        }
+        take(cli.command)?;
+        for key in BTreeSet::from_iter(changed.iter().map(|it| &it.0)) {
             tracing::warn!("the change to {key} needs a restart");
         }
         Ok(())
     }
+}
+
+/// Whether a setting reaches a bridge, other than those of its log.
+fn is_for_bridges(key: &str, flags: &[String]) -> bool {
+    let root = Cli::command();
+    let bridge = root.find_subcommand("bridge").expect("it is a subcommand");
+    let is_own = bridge.get_arguments().any(|it| it.get_long() == Some(key));
+    key == "bridge-arg" || is_own && !flags.iter().any(|it| it.starts_with("--router-arg="))
 }
 
 /// A bridge's flags, with the engines that its file last had.
