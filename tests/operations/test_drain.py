@@ -124,6 +124,29 @@ def test_an_engine_stays_drained_when_another_bridge_of_its_group_takes_it(nodes
     assert servers(router) == {heir}
 
 
+def test_it_waits_for_the_bridge_that_is_handing_the_engine_over(nodes, pool):
+    def on_request(handler, body):
+        if body.get("user"):
+            has_begun.set()
+            may_end.wait(60)
+
+    has_begun, may_end = threading.Event(), threading.Event()
+    nodes.callback(may_end.set)
+    router, serving, spare = pair_before(nodes, nodes.engine(on_request=on_request))
+    (post,) = serving.call("/engines").json()
+    answer = pool.submit(ask, router, [1], max_tokens=4, user="held", return_more=True)
+    assert has_begun.wait(30)
+    serving.process.terminate()
+    heir = post["name"].replace(serving.name, spare.name)
+    await_state(router, heir, "live")
+    for name in (heir, post["url"]):
+        ended = run("drain", name, "--admin", router.admin, "--wait-s=1")
+        assert ended.returncode == 1 and "The order stands" in ended.stderr, ended
+    may_end.set()
+    drain(router, post["url"])
+    assert answer.result().text == "".join(words(4))
+
+
 def test_it_fails_for_a_name_of_no_worker_and_for_a_worker_that_does_not_answer(nodes):
     router, worker, store = nodes.router(), nodes.worker(), nodes.store()
     nodes.ready()

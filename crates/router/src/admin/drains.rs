@@ -1,6 +1,6 @@
 //! `POST /drain`: takes a worker or an engine out of service, or puts it back.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
@@ -10,7 +10,7 @@ use quillpath_core::wire::{Member, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
-use quillpath_directory::Receipt;
+use quillpath_directory::{NodeStatus, Receipt};
 use quillpath_node::admin::Failure;
 use quillpath_node::ledger::unix_time;
 
@@ -45,26 +45,39 @@ impl Parts {
         let cluster = before.cluster.expect("a router has a cluster");
         let (loads, mut nodes) =
             (HashMap::<_, _>::from_iter(self.dispatcher.loads()), self.directory.nodes());
-        nodes.retain(|it| match &it.role {
-            Role::Worker(_) if !loads.contains_key(&it.slot) => false,
+        nodes.retain(|it| loads.contains_key(&it.slot));
+        let id_of = |it: &NodeStatus| loads[&it.slot].engine.and_then(|it| it.shared_id);
+        let is_named = |it: &&NodeStatus| match &it.role {
             Role::Worker(model) => {
                 *it.member.name == *name || model.is_engine() && names_engine_of(&name, &it.member)
             }
             Role::Store => false,
-        });
-        let workers = Vec::from_iter(nodes.iter().map(|it| it.member.name.clone()));
-        if BTreeSet::from_iter(nodes.iter().map(|it| &it.member.address)).len() > 1 {
-            let problem = format!("several engines go by that; choose from: {workers:?}");
+        };
+        let named = Vec::from_iter(nodes.iter().filter(is_named));
+        let ranks = Vec::from_iter(
+            named.iter().copied().filter(|it| it.member.address == named[0].member.address),
+        );
+        // While an engine passes between the bridges of a group, both may have answers on it.
+        let is_meant = |it: &&NodeStatus| {
+            ranks.iter().any(|rank| {
+                rank.slot == it.slot || id_of(rank).is_some_and(|id| id_of(it) == Some(id))
+            })
+        };
+        if !named.iter().all(is_meant) {
+            let names = Vec::from_iter(named.iter().map(|it| &it.member.name));
+            let problem = format!("several engines go by that; choose from: {names:?}");
             return Err(Failure::bad_request(problem));
         }
-        let mut drainees = Vec::from_iter(nodes.iter().map(|it| Drainee {
+        let meant = nodes.iter().filter(is_meant);
+        let workers = Vec::from_iter(meant.clone().map(|it| it.member.name.clone()));
+        let mut drainees = Vec::from_iter(meant.map(|it| Drainee {
             cluster,
             name: &it.member.name,
-            shared_id: loads[&it.slot].engine.and_then(|it| it.shared_id),
+            shared_id: id_of(it),
         }));
         // One that was stopped after its drain.
         let absent = Drainee { cluster, name: &name, shared_id: None };
-        drainees.extend((nodes.is_empty() && before.members.is_drained(absent)).then_some(absent));
+        drainees.extend((named.is_empty() && before.members.is_drained(absent)).then_some(absent));
         if drainees.is_empty() {
             let problem = format!(
                 "no worker or engine {name:.128?} is linked to this router; `quillpath status` \
