@@ -2,11 +2,13 @@
 
 import gzip
 import json
+import re
 import subprocess
 
 import pytest
 from cluster import binary, eventually
 from fleet import ask, credit
+from world import answered, prompt_at
 
 STAGES = ["prepare", "wait", "choose", "first_token", "answer"]
 
@@ -66,6 +68,7 @@ def test_an_answer_that_moved_names_both_workers_and_the_cause(nodes):
     assert "link_lost" in line["setbacks"]
     text = explain(line["id"], nodes.folder / f"{router.name}.requests").stdout
     assert all(f"Sent to  {it.name}" in text for it in workers) and "worker was lost" in text
+    assert f"answered, begun by {line['worker']}" in text, text
 
 
 def test_it_reads_old_rotated_and_damaged_logs_and_fails_for_an_unknown_id(nodes, tmp_path):
@@ -87,3 +90,11 @@ def test_it_reads_old_rotated_and_damaged_logs_and_fails_for_an_unknown_id(nodes
     assert "line 1 of" in ended.stderr
     ended = explain("mine", log)
     assert ended.returncode == 1 and "no line has the id" in ended.stderr
+
+
+def test_the_time_between_cells_is_accounted_for(world):
+    world.start("ab", delay=0.1)
+    answer = answered(world["a"], prompt_at(world["a"], "b"))
+    text = explain(answer.headers["x-request-id"], *world.folder.glob("*/*.requests")).stdout
+    found = re.search(r"([\d.]+) ms  passing between cells", text)
+    assert found and float(found[1]) >= 100, text

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use quillpath_load::printable;
 use quillpath_trace::{Choice, Reason, Stages, Story};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::output::{remark, say};
 use crate::usage::lines::{Sources, open};
@@ -40,6 +41,8 @@ struct Line {
     output_tokens: u32,
     first_token_ms: Option<f64>,
     total_ms: f64,
+    /// It came by way of a cell's forwarding.
+    cell_try: Option<IgnoredAny>,
     /// The lines of earlier releases have none.
     #[serde(flatten)]
     story: Option<Story>,
@@ -85,7 +88,10 @@ fn describe(line: &Line) -> Vec<String> {
     let Sources { fast, peer, store, computed } = line.prompt_tokens;
     let part =
         |word, it: &Option<String>| it.as_ref().map_or(String::new(), |it| format!("{word}{it}"));
-    let (model, worker) = (part(", model ", &line.model), part(" by ", &line.worker));
+    // The line's worker gave the first token, and another may have given the rest.
+    let had_several = line.story.as_ref().is_some_and(|it| it.choices.len() > 1);
+    let by = if had_several || outcome != "answered" { ", begun by " } else { " by " };
+    let (model, worker) = (part(", model ", &line.model), part(by, &line.worker));
     let first = line.first_token_ms.map_or("no".into(), |it| format!("{it:.1} ms to the"));
     let mut text = vec![
         format!("{id} ended at {time}: {outcome}{worker}{}", part(", for ", &line.cause)),
@@ -100,7 +106,10 @@ fn describe(line: &Line) -> Vec<String> {
     text.extend(choices.iter().flat_map(explain));
     text.extend(setbacks.iter().map(|it| format!("  Setback  {}", setback(it))));
     let Stages { prepare, wait, choose, first_token, fetch, answer } = *stages_ms;
+    // Its total counts from its first router, and its stages only from this one.
+    let elsewhere = total_ms - (prepare + wait + choose + first_token + answer);
     let stages = [
+        (line.cell_try.map_or(0.0, |_| elsewhere), "passing between cells, and any earlier try"),
         (prepare, "receiving and tokenising"),
         (wait, "waiting in the router, for a worker with room or the tenant's turn"),
         (choose, "choosing a worker"),
@@ -138,7 +147,7 @@ fn setback(cause: &str) -> &str {
         "refused" => "a worker handed it back",
         "failed" => "it failed at a worker",
         "silent" => "a worker went silent",
-        "slow" => "a worker was too slow",
+        "slow" => "a worker was too slow, or was draining",
         "late" => "its deadline passed at a worker",
         "link_lost" => "the link to a worker was lost",
         other => other,
