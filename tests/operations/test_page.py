@@ -512,6 +512,8 @@ def test_the_table_of_cells_gives_each_ones_load_and_page(page, world):
     page.click("#explain button")
     expect(page.locator("#verdict")).to_contain_text("were not asked, and it may go to b.")
     expect(other.get_by_role("link")).to_have_attribute("href", f"{world['b'].admin}/")
+    explain(page, "acme", json.dumps({"model": "only-in-b", "prompt": [1]}))
+    expect(page.locator("#verdict")).to_contain_text("for this cell alone: ask b too.")
 
 
 def test_the_verdict_follows_a_drain_while_its_text_is_selected(page, nodes, pool):

@@ -91,7 +91,9 @@ export async function explain(call, others) {
     if (slip) $("verdict").prepend(element("b", "bad", `This was read as plain text, since it is not JSON: ${slip}. `));
     subject = `Read as ${APIS[answer.api]} of the tenant ${answer.tenant},`;
   } catch (error) {
-    fill("verdict", element("span", "bad", error.message));
+    // Another cell may have a model that this one lacks.
+    const scope = error.status && others.length ? `. That is for this cell alone: ask ${others.join(" or ")} too.` : "";
+    fill("verdict", element("span", "bad", error.message), scope);
     fill("holders");
     fill("candidates");
   }
