@@ -8,7 +8,7 @@ The release profile now uses thin link-time optimisation, and `scripts/guided` m
 
 ## What the builds take, and gain
 
-All four were made at once on 32 cores, beside a fifth, so each would be quicker alone. The routers' CPU is that of [a streamed chat](../docs/benchmarks/tokens.md), as the median (range) of three runs in turn.
+All four were made at once on 32 cores, beside a fifth, so each would be quicker alone. The routers' CPU is that of [a streamed chat](results/tokens.md), as the median (range) of three runs in turn.
 
 | Build | Seconds | HTTP/1.1, µs | HTTP/2 with affinity, µs |
 |---|--:|--:|--:|

@@ -129,7 +129,7 @@ Two of those runs failed for faults of the check itself:
 
 ## Measurements
 
-On a machine with 170 runnable threads, one region of agents refused 22% of a load that it sustains on a quiet one. So the [figures](../docs/benchmarks/cells.md) are from a quiet one, with a few cores for each run.
+On a machine with 170 runnable threads, one region of agents refused 22% of a load that it sustains on a quiet one. So the [figures](results/cells.md) are from a quiet one, with a few cores for each run.
 
 - **Three cells against one cluster.** Both held all six steps up to 764 requests/s, one of them at 94% of its ceiling, and both failed at 791. That bounds the ratio below by 96.6%. Cells' extra wait at p99 was 0.29 to 0.86 s, against 0.24 to 0.57 s.
 - **Agents have few requests in a second,** so single seconds break 0.5 s at p90 with no fault, and the strict measure of recovery never ends. With a cell lost, the whole run had 0.50 s at p90 and 1.6 s at p99. A control had 0.37 and 0.91 s.

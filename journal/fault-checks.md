@@ -452,3 +452,77 @@ The harness leaves these out:
 
 `bench/faults/mutants` shows that the checks can fail. It breaks one mechanism at a time in a scratch copy of the sources: failover,
 verification, leases, the tenant in keys, and the deadline. They give 38, 97, 256, 158 and 34 breaches of the promise that each keeps. With `--check` it only sees that the changes still apply.
+
+## What the check does
+
+    bench/run faults                               # 35 minutes, on 8 free cores
+    bench/run faults --quick                       # 5 minutes, on 2 cores; CI runs this
+    bench/run faults --only kill-worker,overload   # a wrong name lists them all
+    bench/run faults --only light                  # a group: worker, store, router, fleet or light
+    bench/run faults --cells                       # three cells with copies, on 3 cores
+    bench/run faults --congested 1.5 --load 0.76   # 6 minutes
+
+This starts real nodes, offers them 80% of their sustained rate, and makes them fail. It records all that
+clients send and get, samples `/explain` on routers and holders, and checks the record against each
+[promise](../docs/promises.md) with a model of its own. It needs Python, `ip`, `tc`, `nft`, `openssl`, `unshare`, `nsenter`, `prlimit`,
+`/dev/net/tun`, and user and time namespaces. After a breach it exits with 1 and keeps the record, which `bench/run faults check DIR` judges again.
+If `client_lag_s` is over a second, the machine was short of CPU, and waits are not to be trusted.
+
+| Flag | Effect |
+|---|---|
+| `--tls` | Links are encrypted, so single messages cannot be lost, repeated or delayed |
+| `--skew` | Each wall clock is ahead by up to an hour. It needs a C compiler |
+| `--bridged` | Each worker is a bridge and a stand-in engine, and there are no stores |
+| `--profile full` | Full workers. Give each a core, and set `--workers` |
+| `--large` | Four routers behave as in a large fleet, so workers report through [relays](details-of-the-design.md#links-in-a-large-fleet). It adds the group `relay`. With `--routers 8` or more, they also divide the index |
+| `--mixed` | The long run begins at its mixed faults |
+| `--congested X` | Workers share 4 hosts, and every host's link carries X times its steady traffic |
+| `--sdk-retries` | Clients send a refused request again, as the OpenAI SDK does |
+
+The sustained rate is taken to be 93% of the ceiling, or 77% for full workers and 70% through bridges.
+
+### The run
+
+The long run has 3 routers, 20 light workers of 20,000 blocks, and 4 stores. It makes each fault alone, and
+then at random on a worker, a store and a router at once. Four tenants send the same system prompt and repositories, as
+token ids, text, chats, Messages and Responses. Answers are decoded at 12 tokens/s, so faults hit streams. Clients resume
+at other routers, and a few use `stop` strings, compress their bodies, hang up or send invalid requests.
+
+| Faults on | Are |
+|---|---|
+| Every role | Kill, restart, pause, SIGTERM, joining, CPU starvation, 5 to 20% packet loss, and partitions: both ways, one way and flapping |
+| Workers and stores | Partitions from one router or from peers; lost, repeated and delayed events |
+| Workers | Heartbeats with no answers, frozen load reports, damaged or dropped caches, a wrong profile, failing while they relay blocks |
+| Stores | An empty, old, damaged, full or foreign disk; blocks swapped between tenants; growing and shrinking the tier |
+| Relays, with `--large` | Kill, a long and a short pause, and partitions from one other router or from all workers, while caches change |
+| Engines | Kill, restart, pause and lost events |
+| Tenants | Closed loops of tiny prompts, long prompts, or long answers that fill memory; a rotation, a hand-over, a deleted entry, a removal, a purge, and a limit, each while nodes are away |
+| The fleet | Five times the sustained rate, a cold start, 2% packet loss, all workers frozen or slowed, all routers or stores killed, the stores and half the workers at once, large prompts in an overload or with no store |
+| A lightly loaded fleet | A step from idle; a short pause of any node; round trips of 160 ms, of 400 ms and of 0 to 400 ms at random; frozen workers: the only busy one, two in turn, or half with no store; a burst after all were frozen; workers that wake only briefly; a router's stall before a deadline; five busy tenants; a burst within a tenant's `max_wait_s` |
+| What is stored | A rolling restart of full stores, a store that starts short of open files, another tenant's purge, a slowly rewritten tenants file, and a new key for a tenant that was put back. These are in the group `light` too |
+| Only with `--only` | `throttle-ROLE` (256 kbit/s), `long-prompts` (up to 262,144 tokens, whose worker fails), `odd-worker-alone`, `long-pause-router`, `restart-router-beside-lose-events` and `restart-router-beside-delay-events` |
+
+### The checks
+
+| Promise | A breach is |
+|---|---|
+| One right response | Text, event ids, digest, finish reason or usage that differ from a recompute; a hang; a 200 with no token ready; a break with no fault to explain it |
+| Accepted answers go first | A stream that ends in an error after its router accepted a request that came 3 s or more into the stall, or after any router did if its own had no fault |
+| One definition of a model | A job for a worker of another profile, or no report of that worker |
+| Verified blocks | An answer made of cached blocks that is wrong from its first token |
+| Tenants | A hit or credit beyond what that tenant and salt have sent since the name was last removed or purged; owners that mostly miss; two tenants with one salt at an engine; a removed tenant's stream that goes on |
+| Five seconds | Credit 5 s after its loss; none for what a healthy node has held for 1 s, even from a router that has just become ready |
+| Ten seconds | A wait over 10 s, or over the tenant's `max_wait_s`. A router's pause is set aside if it lasts over 2 s or reaches the last 2 s, and so is, for over 45,000 tokens, the compute that the prompt got. An unstreamed request's waits count as one. A refusal whose code or hints are wrong, or have no jitter |
+| No refusal while there is room | Any, unless the request's own router has a fault, or capacity was lacking in the last 10 s. On a lightly loaded fleet, any refusal or error with no exception. A quiet tenant's refusal in the first 2 s of an overload |
+| The right refusal | A 429 from a router that is cut off, or a 503 from one with no fault while there is room |
+| Stored blocks | One block fewer in the stores after a restart, a passing error or another tenant's purge; a stream or a cache lost to a slow rewrite of the tenants file |
+| Overload | At 5×: under 90% of the sustained rate answered, under 90% for a quiet tenant, or under 95% from 2 s afterwards. Under 95% from 2 s after a router wakes, or while no store runs |
+| Recovery, with `--congested` | A second, 3 s or more after a shortage, with a refusal or an extra wait over 0.5 s at p90 or 3 s at p99. During one: under 80% of what could be carried, or refusals that take over 1 s at p90 |
+| Changes | A hit lost when a store joins or leaves, or when a key changes; a limit missed by over 10%; an answer from a router that is not ready |
+| Privacy | A prompt, salt, key or secret in a log, metric or command line |
+
+Through bridges it checks [the promises for engines](../docs/engines.md#which-promises-hold): a stream may end in an error if its own
+engine or bridge failed, and an unstreamed request gets 0.2 s more for each token.
+
+`bench/faults/mutants` shows that the checks can fail. It breaks one mechanism at a time in a scratch copy of the sources: failover,
+verification, leases, the tenant in keys, and the deadline. They give 38, 97, 256, 158 and 34 breaches of the promise that each keeps. With `--check` it only sees that the changes still apply.

@@ -39,7 +39,7 @@ Beside one or five floods of huge prompts, 13 runs of 16 held, against 9 with th
 
 ## On real processes
 
-[The manual's table](../docs/benchmarks/fairness.md) is of the fifth design, on seed 7101, and on 7102 and 7103 where there are more. Its row for pinned memory is of 41f27eb5.
+[The table](results/fairness.md) is of the fifth design, on seed 7101, and on 7102 and 7103 where there are more. Its row for pinned memory is of 41f27eb5.
 The two builds were meant to alternate, but my script ran the new one in both places. 92908b1b was then run alone, on another machine of the same kind.
 
 Two kinds of overload in six went on refusing for over 5 s: editors at 120% for 6 and 21 s, and agents at 500% for 5 and 6 s.

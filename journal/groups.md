@@ -43,7 +43,7 @@ A new bridge reads the engine's replay. Where that does not reach back, a lone b
 ## Cost
 
 1,000 idle engines took 1.04 cores. A profile showed no hot spot, but each engine's nine loops were all polled whenever one timer was due. Polling only that one gave 0.95, and stopping two timers of ten a second gave 0.83.
-These are single runs on a busy machine. Asking engines less often would save more, but the promise of five seconds rests on those intervals. [The benchmark](../docs/benchmarks/router.md) has the rest.
+These are single runs on a busy machine. Asking engines less often would save more, but the promise of five seconds rests on those intervals. [The benchmark](results/router.md) has the rest.
 
 ## Why a takeover lost hits
 

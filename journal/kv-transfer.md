@@ -1,7 +1,7 @@
 # Moving engines' blocks
 
 A stand-in's block has 256 bytes and an engine's has megabytes, so the store's log and the links' frames did not suit them. The aim was twice the
-bytes a second of the better of LMCache and Mooncake, with verification on. We did not reach it. [The figures](../docs/benchmarks/kv.md) have their
+bytes a second of the better of LMCache and Mooncake, with verification on. We did not reach it. [The figures](results/kv.md) have their
 own page, and [the plug-in](kv-plugin.md) has its own entry.
 
 ## The design

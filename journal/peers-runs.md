@@ -1,10 +1,10 @@
 # Every run beside other routers
 
-These are the steps behind the medians of [the benchmark page](../docs/benchmarks/peers.md).
+These are the steps behind the medians of [the page of results](results/peers.md).
 
 ## Batching engines
 
-The editor traffic ran for 60 s a step, and the [recorded conversations](../docs/benchmarks/agents.md) for 300 s. Loads in brackets broke a limit.
+The editor traffic ran for 60 s a step, and the [recorded conversations](results/agents.md) for 300 s. Loads in brackets broke a limit.
 Most runs shared a 32-core AMD EPYC machine with up to 38 other fleets, and its cores were 59 to 85% busy. Loads with a star, and all
 sessions on `batching`, ran on ten cores of a shared machine that were 45 to 90% busy. The build was b52c623, without link-time optimisation.
 

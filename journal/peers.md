@@ -1,6 +1,6 @@
 # Giving other routers a fair chance
 
-The figures are in [docs/benchmarks/peers.md](../docs/benchmarks/peers.md), and their steps in [peers-runs.md](peers-runs.md). This is what went wrong on the
+The figures are in [results/peers.md](results/peers.md), and their steps in [peers-runs.md](peers-runs.md). This is what went wrong on the
 way to them. Nearly every mistake flattered us. Tuning used eight workers, steady traffic and steps of 20 s,
 on a shared machine.
 

@@ -139,7 +139,7 @@ These are the terms of 0.2.0. Each is in seconds, at the paces that the worker h
 | The time of any copy, which counts 2.4 times in all | Other users of the link lose that time too, and sessions should not move for small gains |
 | Up to 2 s for how full the worker's pinned memory or decoding seats are | A prefix spreads to another worker well before its holder is full |
 | On stand-ins, a price for a worker that verifies and reads over 6 million tokens a second, in proportion to the prompt | That work is in no queue, and one request never gains enough to pay for the copy of a very long prompt |
-| On stand-ins, 2.5 s on a worker whose memory an older request has [claimed](../docs/architecture.md#admission) | Small requests would otherwise take whatever comes free |
+| On stand-ins, 2.5 s on a worker whose memory an older request has [claimed](details-of-the-design.md#admission) | Small requests would otherwise take whatever comes free |
 | While many requests wait for the store, a penalty for every block that the worker would have to add | Fast memory is then scarce, and a second copy of a context would evict another session |
 | For a short job, the short jobs that are queued there | The rest of its session will follow it to that worker. The queue counts for more if the job would have to copy |
 | On stand-ins, the delay that the job would cause to longer jobs by going ahead of them | Long jobs then run at nearly full pace |

@@ -109,7 +109,7 @@ It also no longer tops up before the sessions when there are many generators, si
 
 ## Three runs of 180 s
 
-The results are on [the benchmark page](../docs/benchmarks/scale.md). Extra wait at p90 fell from 0.48 s to 0.18. We had two more workers' machines, a fifth fewer packets and
+The results are on [the page of results](results/scale.md). Extra wait at p90 fell from 0.48 s to 0.18. We had two more workers' machines, a fifth fewer packets and
 [a line for routers that lack CPU](router-overload.md), so we cannot say which did it. The two series also ran on different machines. This build had frame pointers.
 
 **Our own mistakes spoiled two steps.** The first began when the warm-up had been sent but not yet checked. And every generator was still making later steps during the first two, which took a core

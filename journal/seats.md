@@ -3,7 +3,7 @@
 ## The problem
 
 With [labels](standing.md), fifty tenants that filled two engines' seats had a quiet one refused for 47 to 80 of its 68 to 84 requests. A tenant that waited counted as heavy, and so waited longer.
-On stand-ins its p90 beside a closed loop of long prompts was 1.1 to 2.4 s. [The benchmark page](../docs/benchmarks/fairness.md) has the figures after this change.
+On stand-ins its p90 beside a closed loop of long prompts was 1.1 to 2.4 s. [The page of results](results/fairness.md) has the figures after this change.
 
 ## Engines
 

@@ -37,7 +37,7 @@ So we wrote the log, in about 350 lines beside its writer. SQLite stays in the b
 
 The log takes 15 to 20% more disk than SQLite did, and at first took about 45 bytes more memory a run.
 
-These are single runs of `bench/run store --quick`, with 3 million blocks, on a busy machine, from when the log was new. Each cell is the light / the full profile. Memory [has since fallen](store-deletion.md#memory-with-short-prompts), and [the benchmark page](../docs/benchmarks/store.md) has the current figures.
+These are single runs of `bench/run store --quick`, with 3 million blocks, on a busy machine, from when the log was new. Each cell is the light / the full profile. Memory [has since fallen](store-deletion.md#memory-with-short-prompts), and [the page of results](results/store.md) has the current figures.
 
 | | SQLite (674b11b) | The log |
 |---|---|---|

@@ -4,7 +4,7 @@ A stream's task no longer runs for each batch: see [taps.md](taps.md).
 
 **The problem.** With chats that stream 200 tokens at 50 a second, four fifths of a router's CPU went to tokens, and eight cores carried only six times what one did. Every batch of tokens passed a private executor's one queue, made and dropped a timer under the runtime's one lock, crossed a channel, rebuilt a future of several kilobytes, and took a system call of its own, even over HTTP/2.
 
-Figures are CPU-µs for a whole chat of 130 KB, from `bench/run tokens` without link-time optimisation. *Quiet* ones are from an idle 32-core AMD EPYC virtual machine. *Busy* ones are single runs beside eight compilers, and only rank designs. [The benchmark's page](../docs/benchmarks/router.md) has the totals.
+Figures are CPU-µs for a whole chat of 130 KB, from `bench/run tokens` without link-time optimisation. *Quiet* ones are from an idle 32-core AMD EPYC virtual machine. *Busy* ones are single runs beside eight compilers, and only rank designs. [The page of results](results/router.md) has the totals.
 
 ## The design
 

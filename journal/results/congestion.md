@@ -72,3 +72,21 @@ A request takes 7,100 to 8,400 bytes in about 12 packets between hosts here. [La
 
 A router counts refusals for its links under the cause `congestion`. `quillpath-sim congestion` plays such shortages on a virtual clock, and
 `cargo test` runs some of them. The journal explains [the window](../congestion.md) and [the door](../door.md).
+
+## 20 workers, at fb731e2b
+
+The load is about 70% of the ceiling, and links are at 1.5×. Each shortage is watched for 12 s before the next begins.
+This is one run of 124,000 requests, on five cores of a busy machine. [Runs of single faults](../finding-overloads.md#what-each-part-gains) took 2 to 12 s after the long dip, starved workers and the burst.
+
+| Shortage | Recovery | Answered meanwhile | Time to a refusal |
+|---|--:|--:|--:|
+| A dip of 2 or 8 s, frozen workers, or starved stores or routers | 0 to 1 s | | |
+| A dip of 20 s at the workers | **12 s or more** | 1.16 | 0.75 s |
+| At the stores | 0 s | 1.96 | None refused |
+| At the routers | 0 s | 0.84 | 0.25 s |
+| Workers at half their CPU | 2 s | 1.18 | **2.5 s** |
+| A fivefold burst of 3 s | 3 s | | |
+| Limit | 3 s | 0.8 | 1 s |
+
+Answers are a multiple of what the scarce resource could carry of the usual traffic. Times are at p90, and both leave out a shortage's first 5 s. Requests [wait at a router's door](../../docs/architecture.md#admission).
+Once routers have declared an [overload](../../docs/architecture.md#overload), they refuse what cannot begin soon after 0.25 s.

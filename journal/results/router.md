@@ -104,3 +104,10 @@ of the slower machine, otherwise idle, the p99 is 2.9 to 8.3 ms over nine runs, 
 
 [The client API's
 benchmark](../../docs/benchmarks/api.md) has more shapes. Its costs differ because it uses real workers, on a busier machine.
+
+## Notes on the figures at a fixed rate
+
+They were recorded in eb38b33b, before 0.2.0.
+
+Offered twice what it can do, one thread answers as many streamed chats as at its capacity, but only 75% as many one-token turns and 57% as many one-token chats. The target is 90%.
+A quiet tenant beside it was never refused.

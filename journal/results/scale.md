@@ -95,3 +95,38 @@ These are of commit 674b11b or earlier. Ranges span the generators and the runs.
 
 Only the points at 24 workers and below come from a search, and the hollow ones are [simulated](../../docs/benchmarks/simulation.md).
 [The journal](../scale.md) estimates the cost of 10,000 and 25,000 workers.
+
+## Streamed chats
+
+**40,000 streamed chats a second are not yet sustained.** These are two steps of 180 s, with 2,400 light workers at speed 1 behind 35 routers, at half of the ceiling. Every answer was checked, and none was wrong.
+
+| | Refused (limit 0.1%) | Timed out (0) | Extra wait p90 (0.5 s), p99 (3 s) | Token's age p99 (0.25 s) | Passed to another router | Routers' cores |
+|---|--:|--:|---|--:|--:|--:|
+| Default settings | 0.02% | **1.7%** | 0.25, **endless** | **0.32** | 5.8% | 74 |
+| Batches of 140 ms, and a starved router stopped | 2 requests | **0.29%** | 0.27, **9.0** | **0.27** | 6.2% | 75 |
+
+Chats had 200 tokens at 50 a second, over HTTP/2 with affinity by conversation and [weights](../../docs/deployment.md#a-balancer). Each router shared its machine with a generator.
+The timeouts were at a few machines that ran short of CPU, and could not send their chats on to other routers fast enough. Two such machines had already been left out.
+[The journal](../where-the-time-goes.md) has the builds, every step and where the time went.
+
+## What `bench/run full-size` does
+
+`bench/run full-size` starts a fleet on many hosts, sends it streamed chats and reports. Copy the checkout and a release build to each host, and run the same command on all of them:
+
+```sh
+bench/run full-size --hosts host1,host2,host3,... --me "$(hostname)" --secret "$SECRET"
+```
+
+It needs only Python 3.11, clocks that agree, and a private network with ports 7999 to 8002, 10000 to 15999 and UDP 7998 open. By default it takes 72 hosts: 24 for a router and a generator each, 40 for 2,400 workers, and 8 for stores. `--help` has the flags that change that.
+
+1. Every host is timed with all its cores busy. If there are more than the fleet needs, those that lose the most time to other virtual machines are left out. The fastest of the rest get the routers, and the slowest the stores.
+2. The nodes start, and the run waits until every router credits every other node. Here and between steps, it names any that are still missing after a while, keeps their logs and goes on.
+3. The generators fill the fast tiers at three times the workers' speed, and make all steps' requests meanwhile.
+4. Each of `--steps` begins a few seconds after the last has ended. By default those are three of 180 s at 40,000 requests a second, and one in which 8% of the workers freeze and a router and a store are killed. A step that leaves a fifth of its requests unanswered ends the run.
+5. The nodes stop, and every answer is checked.
+
+After each phase the first host prints when half, 90% and all of the hosts finished, what each role's cores did, the same for the last three hosts, and how long a sample of requests spent in each stage. After a step it adds which hosts the old tokens came from, and those hosts' own stalls and round trips. A table of the steps and of the seconds after the faults comes at the end, and its `--out` folder gets `report.html` and `report.json`. An error on any host ends the run on all. Hosts that were left out may be switched off, but for the first.
+
+`--perf` also profiles one host of each role.
+
+`--rehearse 8` in place of those three flags plays eight hosts on one machine, in network namespaces. Each then reports the whole machine's idle and stolen time. `--quick` is a small rehearsal of about a minute.

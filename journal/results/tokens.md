@@ -63,3 +63,57 @@ Chats of 130 KB get 200 tokens at 50 a second. One run, at 400 chats a second on
 Three runs on two shared cores gained less: the first three rows took 0.60, 0.81 and 0.57 of 92908b1b's CPU. In single runs there, TLS added at most 3%, and 2,400 workers 50%.
 
 One full core answers 1,050 chats a second, and sixteen 11,700, [like sixteen separate routers](../many-cores.md).
+
+## 640d3f7d and a2bd3a71, beside c50942ea
+
+Chats of 130 KB get 200 tokens at 50 a second. Figures are CPU-µs a chat, as the median (range) of three runs in turn with c50942ea, on a 32-core AMD EPYC virtual machine.
+Several of these benchmarks ran at once, each on cores of its own. No answer was wrong.
+
+A figure counts only if a token's age is at most 110 ms at p99. In the first two tables it was 98 to 102 ms, and c50942ea's was 94 to 105.
+Those tables are of release builds of 640d3f7d, plain and from `scripts/guided`, against c50942ea's release build.
+
+### At the full rate for each worker
+
+    bench/run chat-cost [--only CASE...] [--beside NAME=PROGRAM] [--together]
+
+This runs a slice of the fleet: 60 stand-ins at 16.7 chats a second each, four routers of one thread, and memos in proportion.
+
+| Routers' CPU | c50942ea | Plain | Ratio | Guided | Ratio | Target |
+|---|--:|--:|--:|--:|--:|--:|
+| HTTP/1.1 | 1,718 (1,671 to 1,747) | 1,421 (1,337 to 1,455) | 0.81 | 1,378 (1,351 to 1,392) | **0.79** | 0.7 |
+| HTTP/2, each repository at one router | 1,447 (1,440 to 1,452) | 957 (897 to 1,027) | 0.66 | 942 (940 to 976) | **0.65** | 0.5 |
+
+### In front of engines
+
+    bench/run tokens [--only CASE...] [--cores N...] [--beside NAME=PROGRAM]
+
+A router had four cores at 400 chats a second, and 24 mock engines. SMG 1.13.0 took 7,941 (7,435 to 8,197) over HTTP/1.1, and holds no token back. The target is 0.4 of that.
+
+| | Router | Bridges | Both, over SMG's | KB a stream |
+|---|--:|--:|--:|--:|
+| HTTP/1.1, c50942ea | 1,728 | 2,032 | 0.47 (0.46 to 0.51) | 255 |
+| Plain | 1,398 | 1,878 | 0.44 (0.41 to 0.46) | 249 |
+| Guided | 1,455 | 1,987 | **0.43** (0.40 to 0.43) | 248 |
+| HTTP/2, c50942ea | 1,495 | 2,109 | 0.45 (0.40 to 0.47) | 196 |
+| Plain | 1,080 | 1,904 | 0.38 (0.36 to 0.39) | 182 |
+| Guided | 1,094 | 2,057 | **0.40** (0.35 to 0.44) | 186 |
+
+The rows for HTTP/2 ran beside SMG on other cores, and are divided by its median.
+
+### The latest build, other formats and TLS
+
+Neither build had link-time optimisation here. These are four runs, with both builds at once on cores of their own, and 250 chats a second on each router's one thread.
+The host withheld CPU in the last two runs, which raised both builds' ages past 110 ms in most cases. The newer build is a2bd3a71's code, which took huge pages sooner than today's.
+
+| Over HTTP/1.1 | c50942ea, first run | Newer, first run | Ratio in each run |
+|---|--:|--:|---|
+| Routers, in the slice of 60 stand-ins | 2,023 | 1,554 | 0.77, 0.78, 0.73, 0.70 |
+| Router, Messages | 1,747 | 1,340 | 0.77, 0.72, 0.73, 0.77 |
+| Router, Responses | 1,714 | 1,305 | 0.76, 0.81, 0.69, 0.77 |
+| Router, chats over TLS | 1,870 | 1,488 | 0.80, 0.83, 0.80, 0.81 |
+| Router, before mock engines | 1,706 | 1,329 | 0.78, 0.87, 0.79, 0.76 |
+| Its bridges | 2,769 | 2,375 | 0.86, 0.97, 0.90, 0.91 |
+
+Over HTTP/2 with affinity the ratio was 0.66 in three runs, with both routers on one core of a busy machine, at ages of 103 to 151 ms. Whole answers from stand-ins cost 57178b1a 1,090, against 2,580.
+
+[The journal](../report-rounds.md) says where the rest goes. Sixteen cores scale [like sixteen separate routers](../many-cores.md).
