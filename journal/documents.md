@@ -76,3 +76,32 @@ Two more were stated as breaches. Credit under `--let-engine-idle` was not run a
 
 Both releases' `--help`, the chart's templates and schema, and the folders of one `up` that went from 0.2.0 to this code, back and forward again. Its stored prompt hit each time. The changelog's steps were also checked against the cost that each bug's page records.
 Flags, metrics, error codes and paths in the documents were looked up in the program or its source. That found two codes which the API's page lacked. Engines' own flags were not checked against the engines, and no figure was measured again.
+
+## Cutting the manual
+
+The manual had grown too long and dense for a newcomer. These are counts by `wc -w`, at 6ec8b53f and after the cut:
+
+| | Before | After |
+|---|--:|--:|
+| The README and docs/, without the two below | 52,500 | 31,100 |
+| docs/benchmarks/ | 12,800 | 4,200 |
+| docs/flags.md, which is generated from `--help` | 8,000 | 8,000 |
+
+**The method.** Each page was rewritten by leaving things out: repetition, what `--help` or an error message says, mechanisms and old figures. Mechanisms moved to the files `details-of-*.md`, and figures to results/.
+A second reader (a model) then compared each old page with the new, sentence by sentence. It asked whether a user would lose data, leak, break a program or be misled without the statement. It did not compare the benchmarks' pages, and ran no example.
+
+**What had to be put back.** It made about 60 edits. A few were corrections from independent tests (by a model), one was the advice on routers below, and the rest restored a statement or its condition. The five promises' page had lost nothing. These mattered most:
+
+| Page | What the cut had done |
+|---|---|
+| Store | It read as if `migrate` were the cure for another cluster's folder too. It is only for one with no stamp |
+| Cells | It no longer said that a request leaves its region if only another has the version or engine that it needs |
+| Tenants | It no longer said that no other edit counts while the file has a mistake |
+| Prompts | It no longer said that the memo holds text, which N22 above had already put back once |
+| Kubernetes | Bridges could list only "the engines' pods". They can list every pod in that namespace |
+| Operations | It no longer said that `prune` erases in all cells, or that `up` overrules a model's definition |
+| README | It had lost the missed aims beside other routers, which N5 had put back once |
+
+Most losses were a dropped condition within a sentence that survived. The full lists of what engines cannot honour, and of how chats are fitted to templates, stay in the journal.
+
+The advice to use three to seven large routers rests on [runs on one machine](many-cores.md#all-together). [The runs at full size](where-the-time-goes.md) agree that each router has a fixed cost, there nearly a core, but all had small routers. The page now says both.
