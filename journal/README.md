@@ -204,6 +204,20 @@ These are in order of time. Those from `admission` on describe today's design.
 | [tests](tests.md) | How do the tests stay quick? They run in parallel lanes |
 | [steady-tests](steady-tests.md) | Why do tests fail on a host that stalls, and which still do? |
 
+## Details behind the manual
+
+The manual keeps promises, limits and formats. These have the mechanisms and corner cases.
+
+| Entry | Covers |
+|---|---|
+| [the design](details-of-the-design.md) | The rules and constants behind the architecture |
+| [the API](details-of-the-api.md), [prompts](details-of-prompts.md) | Conversions, refusals and templates |
+| [tenants](details-of-tenants.md) | Keys, limits and the request log |
+| [the bridge](details-of-the-bridge.md), [engines' blocks](details-of-engine-blocks.md) | Trials, seats, moves and the plug-in |
+| [the store](details-of-the-store.md) | Moves, copies and disks |
+| [operations](details-of-operations.md) | Purges, names, health, cells' homes and the bounds of inner queues |
+| [load](details-of-load.md) | Workloads and measures |
+
 ## Results
 
 These are the full tables behind [the benchmark pages](../docs/benchmarks/). Each names the build that it measured.
@@ -221,3 +235,4 @@ These are the full tables behind [the benchmark pages](../docs/benchmarks/). Eac
 | [index](results/index.md) | The index beside SMG's and Dynamo's |
 | [store](results/store.md), [kv](results/kv.md) | A store's speed for stand-ins' blocks, and for engines' |
 | [engine-blocks](results/engine-blocks.md) | The plug-in on live vLLM |
+| [cells](results/cells.md), [one-machine](results/one-machine.md), [shedding](results/shedding.md) | Cells, a fleet on one machine, and a router past its capacity |
