@@ -144,6 +144,8 @@ def test_a_token_that_is_not_valid_gets_a_401_that_says_why(nodes, signer):
         (signer.token(aud=None), "no tenant's"),
         (signer.token(sub=None), "its person"),
         (signer.token(aud="mail", email="ann@acme.test", email_verified=False), "not verified"),
+        (signer.token(aud="mail", email="ann@acme.test", email_verified=0), "not verified"),
+        (signer.token(aud="mail", email="ann@acme.test", email_verified="False"), "not verified"),
         (signer.token(key="other"), "not signed"),
         (signer.token(key="other", kid="first"), "not signed"),
         (f"{header}.{signer.token('bob').split('.')[1]}.{signature}", "not signed"),
@@ -156,6 +158,8 @@ def test_a_token_that_is_not_valid_gets_a_401_that_says_why(nodes, signer):
         answer = send(router, token, PROMPT)
         assert answer.status == 401 and why in str(answer.body), (why, answer)
     assert status(router, signer.token(aud=["other", "quillpath"], nbf=now + 30)) == 200
+    for mark in (True, "true", None):
+        assert status(router, signer.token(aud="mail", email="a@b", email_verified=mark)) == 200
 
 
 def test_a_provider_is_believed_only_with_a_trusted_certificate(nodes, tmp_path):
@@ -197,6 +201,16 @@ def test_claims_choose_the_tenant_and_tenants_share_nothing(nodes, signer):
     nodes.tenants.write_text(good.replace(f"[{rules['globex']},", f"[ # {rules['globex']}\n") + "?")
     eventually(lambda: not takes(router, cy), "the rule that a bad file lacks")
     assert [status(router, it) for it in (ann, "sk-globex")] == [200, 200]
+
+
+def test_a_mistake_keeps_no_provider_alive_by_the_words_of_another(nodes, signer):
+    narrow = signer.rule(', claims.team = "Équipe"')
+    router = serve(nodes, acme=f"keys = [{narrow}]", rest=f"keys = [{signer.rule()}, 'sk-a']")
+    tokens = [signer.token(team=it) for it in ("Équipe", "sales")]
+    assert [status(router, it) for it in tokens] == [200, 200]
+    list_keys(nodes, acme=f"keys = [{narrow}]\nwieght = 2")
+    eventually(lambda: not takes(router, "sk-a"), "the bad file to be read")
+    assert [status(router, it) for it in tokens] == [200, 401]
 
 
 def test_commands_keep_a_provider_and_its_cache_until_it_is_revoked(nodes, signer):

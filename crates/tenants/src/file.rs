@@ -84,13 +84,9 @@ impl Listing {
         self.tenants.get_key_value(self.keys.get(key).filter(|_| !self.revoked.contains(key))?)
     }
 
-    pub(super) fn rules(&self) -> impl Iterator<Item = &Rule> {
-        self.rules.values().flatten()
-    }
-
     /// Whether it stands for a provider's tokens.
     pub fn is_rule(&self, key: &KeyHash) -> bool {
-        self.rules().any(|rule| rule.key == *key)
+        self.rules.values().flatten().any(|rule| rule.key == *key)
     }
 
     pub fn keys_of(&self, name: &str) -> impl Iterator<Item = KeyHash> {

@@ -1,34 +1,28 @@
 //! Which keys a tenants file still has when it is not valid.
 //!
-//! Such a file grants nothing, and nothing in it is understood. It is only searched for the keys of
-//! the last good one, so that a typo keeps no deleted key alive.
+//! Such a file grants nothing. It is only searched for the keys of the last good one, so that a typo
+//! keeps no deleted key alive. A provider must be there whole, since its words may be another's too.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
 
 use quillpath_core::KeyHash;
-use toml::de::DeValue;
+use toml::de::{DeTable, DeValue};
 
-use super::file::{Listing, hash};
-use super::key::parse_hash;
-use super::oidc::Rule;
+use super::file::{Listing, hash, sections};
+use super::key::{Key, hash_of_item, parse_hash};
 
 /// People comment keys out as in other languages too, which is why the file is not valid.
 const COMMENTS: [(&str, &str); 5] =
     [("#", "\n"), ("//", "\n"), (";", "\n"), ("/*", "*/"), ("<!--", "-->")];
 
-/// The keys of `listing` that `bytes` lack, outside their comments. A rule for tokens needs all its words.
+/// The keys of `listing` that `bytes` lack, outside their comments.
 pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
     // Keys are ASCII, so this finds them in UTF-16 too.
-    let plain = |&byte: &u8| match byte {
-        b'\r' => '\n',
-        _ if byte.is_ascii() => byte as char,
-        _ => ' ',
-    };
-    let text = String::from_iter(bytes.iter().filter(|&&byte| byte != 0).map(plain));
+    let bytes = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
+    let text = String::from_utf8_lossy(&bytes).replace('\r', "\n");
     let (mut missing, mut rest) = (HashSet::<_>::from_iter(listing.keys.keys().copied()), &*text);
-    let mut unseen = HashSet::<_>::from_iter(listing.rules().flat_map(Rule::words));
-    let mut unclosed = HashSet::<&str>::new();
+    let (mut unclosed, mut braces) = (HashSet::<&str>::new(), Vec::<&str>::new());
     while !rest.is_empty() {
         if let Some((_, closing)) = COMMENTS.iter().find(|it| rest.starts_with(it.0)) {
             // A mark with no end may be a slip, which must not shut the later tenants out.
@@ -39,13 +33,32 @@ pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
             let (word, length) = string(rest).unwrap_or_else(|| bare_word(rest));
             missing.remove(&hash(word.as_bytes()));
             parse_hash(&word).map(|it| missing.remove(&it));
-            unseen.remove(&*word);
+            let table = match &rest[..length] {
+                "{" => {
+                    braces.push(rest);
+                    None
+                }
+                "}" => {
+                    let item = braces.pop().map(|it| &it[..=it.len() - rest.len()]);
+                    item.filter(|it| it.contains("issuer")).and_then(hash_of_item)
+                }
+                "[" if rest.starts_with("[[") => under_heading(rest),
+                _ => None,
+            };
+            table.map(|it| missing.remove(&it));
             rest = &rest[length..];
         }
     }
-    let whole = listing.rules().filter(|rule| rule.words().all(|it| !unseen.contains(it)));
-    whole.for_each(|rule| _ = missing.remove(&rule.key));
     missing
+}
+
+/// The key whose `[[heading]]` begins `text`. A provider's claims may have the next heading.
+fn under_heading(text: &str) -> Option<KeyHash> {
+    let is_claims = |at: usize| text[at..].lines().next().is_some_and(|it| it.contains("claims"));
+    let end = sections(text.as_bytes()).map(|it| it.0.end).find(|&at| !is_claims(at))?;
+    let file = DeTable::parse(&text[..end]).ok()?;
+    let entry = file.get_ref().get("tenants")?.get_ref().as_table()?.values().next()?;
+    Some(Key::read(entry.get_ref().get("keys")?.get_ref().get(0)?).ok()?.hash)
 }
 
 /// The string with which `text` begins, and its length there, unless it has lost a quote.
@@ -67,7 +80,7 @@ fn string(text: &str) -> Option<(Cow<'_, str>, usize)> {
 fn bare_word(text: &str) -> (Cow<'_, str>, usize) {
     let ends = |it: char| !it.is_ascii_graphic() || "\"'[]{},=#".contains(it);
     let length = text.find(ends).unwrap_or(text.len());
-    (text[..length].into(), length.max(1))
+    (text[..length].into(), length.max(text.ceil_char_boundary(1)))
 }
 
 #[cfg(test)]
@@ -137,6 +150,39 @@ mod tests {
         for (keys, gone) in [(format!("[{item}, 'a.2'"), 0), (format!("['a.2'] # {item}"), 1)] {
             let text = format!("[tenants.acme]\nkeys = {keys}{Z}");
             assert_eq!(revoked_by(text.as_bytes()), ["a1"][..gone], "{keys}");
+        }
+    }
+
+    #[test]
+    fn a_provider_stays_only_while_it_admits_the_same_people() {
+        let inline = |more| {
+            format!("[tenants.a]\nkeys = [{{ issuer = 'https://a', audience = 'q'{more} }}]\n")
+        };
+        let headed = |more| {
+            format!("[[tenants.a.keys]]\r\nissuer = 'https://a'\r\naudience = 'q'\r\n{more}\r\n")
+        };
+        let alike = [
+            [inline(""), inline(", name = 'login'"), headed("")],
+            [
+                inline(", claims.ok = true"),
+                headed("claims.ok = true"),
+                headed("claims = {ok=true}"),
+            ],
+            [
+                inline(", claims = { team = '\u{e9} #}' }"),
+                inline(", claims.team = \"\\u00e9 #}\""),
+                headed("[tenants.a.keys.claims]\r\nteam = '\u{e9} #}'"),
+            ],
+        ];
+        let all = || (0..).zip(&alike).flat_map(|(kind, it)| it.iter().map(move |it| (kind, it)));
+        for (kind, good) in all() {
+            let listing = parse("".as_ref(), Ok(good.as_bytes().into())).unwrap();
+            let keeps = |text: String| missing_keys(&listing, text.as_bytes()).is_empty();
+            for (other, bad) in all() {
+                assert_eq!(keeps(format!("{bad}{Z}")), kind == other, "{good}{bad}");
+                assert_eq!(keeps(format!("x = {{ '\n{bad}")), kind == other, "{good}{bad}");
+            }
+            assert!(!keeps(format!("/*\n{good}*/")), "{good}");
         }
     }
 

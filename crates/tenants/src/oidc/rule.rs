@@ -20,7 +20,7 @@ pub struct Rule {
     /// revoked, removed and known in other cells as any key is.
     pub key: KeyHash,
     pub issuer: Arc<str>,
-    pub audience: String,
+    audience: String,
     person: String,
     claims: BTreeMap<String, Value>,
 }
@@ -59,13 +59,6 @@ impl Rule {
         Ok(Self { key, issuer, audience, person, claims })
     }
 
-    /// The strings that say whom it admits.
-    pub fn words(&self) -> impl Iterator<Item = &str> {
-        [&*self.issuer, &self.audience]
-            .into_iter()
-            .chain(self.claims.values().flat_map(Value::as_str))
-    }
-
     pub fn fits(&self, token: &Value) -> bool {
         let has = |name, wanted: &Value| {
             claim(token, name).is_some_and(|it| {
@@ -78,7 +71,9 @@ impl Rule {
     /// Where anyone may type an address, it could otherwise be a colleague's.
     pub fn person(&self, token: &Value) -> Result<Arc<str>, &'static str> {
         let verified = &token["email_verified"];
-        if self.person == "email" && (*verified == false || verified == "false") {
+        if self.person == "email"
+            && !(verified.is_null() || *verified == true || verified == "true")
+        {
             return Err("has an email address that is not verified");
         }
         let person = claim(token, &self.person).and_then(Value::as_str);
