@@ -391,6 +391,7 @@ def test_a_rollback_brings_back_no_key_and_hands_no_engine_over(api, tmp_path):
 @with_server
 def test_the_chart_writes_only_files_that_routers_accept(api, tmp_path):
     most = {"name": "a", "weight": 1e9, "computed_tokens_per_minute": 2**32 - 1}
+    most |= {f"{it}_per_day": 2**32 - 1 for it in ("requests", "computed_tokens", "output_tokens")}
     values = {"tenants": {"list": [most, {"name": "b", "weight": 1e-4}]}}
     api.deploy(values)
     own, good = api.secret("quillpath-key-b"), listed_tenants(api, tmp_path)
