@@ -119,6 +119,8 @@ impl<B: Backend> http::Handler for Service<B> {
         };
         let (parts, body) = request.into_parts();
         let mut head = Head::read(&parts);
+        // An id spares a request from being shed, and only these endpoints check it.
+        head.last_event_id.take_if(|_| !matches!(endpoint, Ok(Endpoint::Generate(_))));
         let is_http1 = parts.version != Version::HTTP_2;
         let may_have_media = matches!(endpoint, Ok(Endpoint::Generate(_) | Endpoint::Prefetch(_)))
             && !self.backend.names().has_only_stand_ins();

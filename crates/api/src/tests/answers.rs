@@ -192,3 +192,12 @@ async fn a_router_that_turns_new_work_away_unread_still_resumes_a_stream() {
     let rest = router.post(COMPLETIONS, &[("last-event-id", &events[1].0)], &body).await;
     assert_eq!(rest.status, 200);
 }
+
+#[tokio::test]
+async fn an_event_id_spares_no_notice_from_being_shed() {
+    let (router, body) = (Router::start(Script::Whole), completion(json!({"stream": true})));
+    let (path, id) = (format!("{COMPLETIONS}/prefetch"), [("last-event-id", "made up")]);
+    assert_eq!(router.post(&path, &id, &body).await.status, 200);
+    *router.fleet.is_congested.lock() = true;
+    assert_eq!(router.post(&path, &id, &body).await.status, 429);
+}
