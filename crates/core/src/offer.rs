@@ -141,8 +141,6 @@ pub struct Offer {
     /// The tasks that it has shown that it does not serve.
     pub unserved: Tasks,
     pub reasoning: Reasoning,
-    /// Its bridge can go on with a stream that another engine began.
-    pub continues_streams: bool,
     /// It is known to take no chat's prompt as token ids, so it has to repeat a moved answer from
     /// its start. This is only for advice.
     pub ignores_prompt_ids: bool,

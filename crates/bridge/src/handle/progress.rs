@@ -70,7 +70,7 @@ impl Handle {
                 Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
                 Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),
                 Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
-                None if is_streaming && self.relay.wants_trail && state.seems_frozen(now) => {
+                None if is_streaming && state.seems_frozen(now) => {
                     Some(Update::Stalled { may_be_cause: true })
                 }
                 None => (state.queue.lag(now, self.ticket))

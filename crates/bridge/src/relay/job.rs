@@ -121,8 +121,7 @@ impl RelayJob {
         let (own_salt, transfer_params, is_converted) =
             (salt.clone(), self.transfer_params(), self.relay.is_converted);
         let (task, is_cold) = (Task::at(path), self.is_cold);
-        let traced_on = Some(kind)
-            .filter(|_| self.relay.wants_trail && self.relay.client_streams && task.is_none());
+        let traced_on = Some(kind).filter(|_| self.relay.client_streams && task.is_none());
         let reasoning = self.facts().listing.reasoning;
         let differs = move |body: Bytes| is_chat_that_differs(kind, reasoning, &body);
         let may_fold = task.is_none() && self.engine.may_fold() && !self.relay.client_streams;

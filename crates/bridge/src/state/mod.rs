@@ -431,7 +431,6 @@ impl Bridge {
                 || kind == EngineKind::Vllm && state.was_uncounted,
             lacks_events: !state.mirror.has_events(),
             unserved,
-            continues_streams: true,
             ignores_prompt_ids: self.engine.ignores_prompt_ids(),
             role,
             weights: version.map(|it| state.facts.listing.label(it, None)),

@@ -338,7 +338,6 @@ impl Rig {
             plan: <_>::default(),
             is_notice: false,
             wants_counts: false,
-            wants_trail: false,
             window: None,
             is_guessed: false,
             batch: Default::default(),

@@ -68,8 +68,7 @@ impl Needs {
             && (self.asked.is_none() || self.asked == offer.version)
             && self.fit.window.is_none_or(|it| it.admits(offer.window))
             && self.begun_on.as_ref().is_none_or(|first| {
-                offer.continues_streams
-                    && (&offer.version, offer.manner()) == (&first.version, first.manner())
+                (&offer.version, offer.manner()) == (&first.version, first.manner())
                     && Print::compare(&offer.print, &first.print) != Some(false)
             })
     }

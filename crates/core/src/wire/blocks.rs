@@ -160,7 +160,6 @@ pub struct ChunkWrite {
     pub seed: u64,
     /// When the store that sends them last used the blocks, in nanoseconds of Unix time. Zero if it
     /// is not known.
-    #[serde(default)]
     pub used_at: u64,
 }
 

@@ -31,10 +31,8 @@ pub struct CellProfile {
     /// The routers that answer it.
     pub reaches: Vec<CellRouter>,
     /// Where other cells may put copies of blocks.
-    #[serde(default)]
     pub stores: Vec<Member>,
     /// The models of the cells that it has lost, for routers that never heard from those.
-    #[serde(default)]
     pub absent: Vec<(Arc<str>, Arc<[CellModel]>)>,
 }
 
@@ -46,7 +44,6 @@ pub struct CellModel {
     /// The names under which some worker serves it now, in order.
     pub served_as: Vec<Arc<str>>,
     /// Every name that it has had. None if the router does not describe its engines.
-    #[serde(default)]
     pub lineups: Vec<Lineup>,
 }
 
@@ -122,7 +119,6 @@ pub struct CellUsage {
     pub serial: u64,
     pub tenants: Vec<(Arc<str>, Used)>,
     /// The cells that the sender reaches only through others.
-    #[serde(default)]
     pub unlinked: Vec<Arc<str>>,
 }
 
@@ -174,16 +170,12 @@ pub struct Forwarded {
     pub age: Duration,
     pub body: Bytes,
     /// What an accepted request's client was told had come from a cache. Its usage repeats that.
-    #[serde(default)]
     pub cached_tokens: Option<u32>,
     /// Those of the entry at the first router. They hold beside those of the answering router's.
-    #[serde(default)]
     pub bounds: Bounds,
-    #[serde(default)]
     pub past: Itinerary,
     /// It is not to be answered. The reply is [`ReplyPart::Lacks`].
     pub is_question: bool,
-    #[serde(default)]
     pub person: Option<Arc<str>>,
 }
 
@@ -196,10 +188,8 @@ pub struct Itinerary {
     pub unfit: Vec<Arc<str>>,
     pub spent: Spent,
     /// How often it has been sent again after a failure.
-    #[serde(default)]
     pub retries: u32,
     /// The tokens that its client has had from earlier tries, as their homes counted them.
-    #[serde(default)]
     pub tokens: u32,
 }
 
@@ -233,7 +223,6 @@ pub struct Bounds {
     /// A model must be on each of these lists, which may know it by different names.
     pub models: Vec<Arc<[String]>>,
     /// In order.
-    #[serde(default)]
     other_limits: Vec<(Scope, Limits)>,
 }
 
@@ -285,7 +274,6 @@ pub enum ReplyPart {
         status: u16,
         headers: Vec<(String, Bytes)>,
         /// It is refused only for want of an engine that suits it, which another cell may have.
-        #[serde(default)]
         is_unfit: bool,
     },
     /// A stand-in's stream can be resumed after any of these but the last.
@@ -293,7 +281,6 @@ pub enum ReplyPart {
         bytes: Bytes,
         is_last: bool,
         /// This response's tokens up to the end of this piece.
-        #[serde(default)]
         tokens: Option<u32>,
     },
     Progress(Box<Progress>),

@@ -128,8 +128,7 @@ pub enum Update {
     /// The bridge does not have a job that its router wants to [resume](super::FromRouter::Resume).
     Lost,
     /// Whole events, as in [`Update::RelayBody`], of a stream that another engine could finish. The
-    /// router cuts the stream's [trail](Relay::trail) to `kept` bytes, and adds these. It is sent
-    /// only to a router that [wants it](Relay::wants_trail).
+    /// router cuts the stream's [trail](Relay::trail) to `kept` bytes, and adds these.
     RelayTraced {
         events: Bytes,
         kept: u32,
@@ -285,11 +284,8 @@ pub struct Relay {
     /// The router cannot count a stream's tokens, so it wants the engine's counts as they rise.
     pub wants_counts: bool,
     pub earlier: EarlierTries,
-    /// The router can move a stream, so it takes [`Update::RelayTraced`].
-    pub wants_trail: bool,
     /// Unless it is empty, the client has a part of the answer, and this is what the last bridge
-    /// noted of that. Only bridges read it, and only one that
-    /// [continues streams](crate::offer::Offer::continues_streams) is sent one.
+    /// noted of that. Only bridges read it.
     pub trail: Bytes,
     /// How long a stream's event may wait to leave with others. The first and the last do not wait.
     pub batch: Duration,

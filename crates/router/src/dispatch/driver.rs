@@ -595,7 +595,6 @@ impl Context {
                 time_left: deadline - clock::now(),
                 wants_counts: self.request.wants_counts,
                 earlier: self.tries_besides(None),
-                wants_trail: true,
                 trail: state.trail(),
                 leg: route.leg,
                 window: state.window(),

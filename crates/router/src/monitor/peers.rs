@@ -28,34 +28,24 @@ pub(super) struct Summary {
     pub is_ready: bool,
     pub is_leaving: bool,
     /// Its drain has ended, and this is its last summary.
-    #[serde(default)]
     pub has_left: bool,
     /// The workers that it can send requests to.
     pub workers: usize,
     pub sample: Sample,
     pub tenants: Vec<TenantTraffic>,
     /// The requests that wait at its door.
-    #[serde(default)]
     pub held: usize,
     /// Over the last few seconds, which the others' [weights](quillpath_node::weight) go by.
-    #[serde(default)]
     pub lateness: Duration,
-    #[serde(default)]
     pub has_odd_tokenizer: bool,
-    #[serde(default)]
     pub has_expired_certificate: bool,
-    #[serde(default)]
     pub tenants_file: Trouble,
     /// Some of what it knows to be lost, for routers that have started since.
-    #[serde(default)]
     pub lost_nodes: Vec<NodeStatus>,
-    #[serde(default)]
     pub lost_routers: Vec<RouterStatus>,
     /// Drawn at random as it starts.
-    #[serde(default)]
     pub run: u32,
     /// What it has heard in the last ten seconds from routers that it hears no more.
-    #[serde(default)]
     pub bygones: ByRun,
 }
 
