@@ -23,6 +23,7 @@ mod gauges;
 mod group;
 mod handle;
 mod jobs;
+mod listed;
 mod metrics;
 mod pods;
 mod post;
@@ -67,7 +68,7 @@ async fn serve(flags: Receiver<Args>, stop: impl Future<Output = ()>) -> anyhow:
     let crew = Arc::new(Crew::default());
     let mut rolls = match &args.pods.engine_selector {
         Some(selector) => args.pods.follow(selector).await?,
-        None => sources::follow(flags.clone()).map(Ok).boxed(),
+        None => listed::follow(flags.clone()).map(Ok).boxed(),
     };
     let notice = args.group.as_ref().map(|_| Notice::default());
     if let Some((group, notice)) = args.group.as_ref().zip(notice.clone()) {

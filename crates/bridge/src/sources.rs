@@ -7,17 +7,14 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{Stream, StreamExt};
 use hyper::Uri;
 use quillpath_core::address::check_port;
 use quillpath_core::offer::EngineRole;
 use tokio::net::lookup_host;
-use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::Args;
 
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -171,7 +168,7 @@ impl fmt::Display for Source {
 
 impl Source {
     /// Its engines, at the start and whenever they may have changed.
-    fn follow(self) -> BoxStream<'static, Vec<Target>> {
+    pub(crate) fn follow(self) -> BoxStream<'static, Vec<Target>> {
         match self {
             Self::One(target) => stream::iter([vec![target]]).boxed(),
             Self::Dns(named) => stream::unfold((named, Duration::ZERO), async |(named, pause)| {
@@ -206,35 +203,6 @@ async fn resolve(named: &Target) -> Vec<Target> {
         }
         sleep(RESOLVE_INTERVAL).await;
     }
-}
-
-/// The engines of all sources together, whenever they may have changed. It never ends.
-pub fn follow(mut flags: Receiver<Args>) -> impl Stream<Item = Roll> + use<> {
-    // A name keeps its addresses through an edit of the list, while it is resolved again.
-    let start = |flags: &mut Receiver<Args>, known: &[(Source, Vec<Target>)]| {
-        let args = flags.borrow_and_update();
-        let sources = args.engine.iter().cloned().map(Source::One).chain(args.engines.clone());
-        let latest = Vec::from_iter(sources.map(|source| {
-            known.iter().find(|it| it.0 == source).cloned().unwrap_or((source, Vec::new()))
-        }));
-        let numbered = |(at, (source, _)): (usize, &(Source, _))| {
-            source.clone().follow().map(move |it| (at, it))
-        };
-        let changes = stream::select_all(latest.iter().enumerate().map(numbered));
-        (changes.ready_chunks(latest.len().max(1)), latest)
-    };
-    let state = start(&mut flags, &[]);
-    stream::unfold((flags, state), move |(mut flags, (mut changes, mut latest))| async move {
-        tokio::select! {
-            Some(found) = changes.next() => {
-                found.into_iter().for_each(|(at, targets)| latest[at].1 = targets);
-            }
-            Ok(()) = flags.changed() => (changes, latest) = start(&mut flags, &latest),
-            else => std::future::pending().await,
-        }
-        let roll = latest.iter().flat_map(|it| &it.1).map(|it| (it.clone(), Duty::Serve)).collect();
-        Some((roll, (flags, (changes, latest))))
-    })
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@ use quillpath_core::Time;
 
 /// The time between two health checks, and between two readings of the gauges.
 pub const INTERVAL: Duration = Duration::from_millis(400);
+/// The time between two exchanges among a group's bridges.
+pub const ROUND: Duration = Duration::from_millis(250);
 /// How often credit and the engine's pulse are looked at.
 pub const TICK: Duration = Duration::from_millis(100);
 /// How long a health check may take before another is sent.

@@ -1,17 +1,16 @@
 //! Asks vLLM what ends its answers. Before 0.33, its response does not say that of one with calls.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::bail;
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
 use hyper::Method;
 use quillpath_engine::trial_salt;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::learnt::Trial;
 use super::{Engine, read_whole};
 
 /// An engine that is full or paused may not reply for minutes.
@@ -24,20 +23,6 @@ const TRIAL_TIME: Duration = Duration::from_secs(600);
 const MOST_TRIALS: usize = 4;
 /// The first release that reports calls only for an answer that stopped of itself.
 const TRUE_REASONS_SINCE: [u32; 2] = [0, 33];
-
-/// What is known of the token with which a model ends its answers.
-#[derive(Default)]
-pub struct EndToken {
-    known: Option<u32>,
-    /// Those that are under way, by their token.
-    trials: BTreeMap<u32, Trial>,
-}
-
-#[derive(Clone)]
-struct Trial {
-    began: Instant,
-    verdict: Shared<BoxFuture<'static, Option<bool>>>,
-}
 
 /// End tokens are spelt like `<|im_end|>` or `[EOS]`, or have no text.
 fn looks_like_an_end(text: &str) -> bool {

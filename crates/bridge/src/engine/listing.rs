@@ -1,5 +1,6 @@
 //! What an engine says that it serves.
 
+use super::replies::NoEngine;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,8 +9,6 @@ use quillpath_core::offer::{EngineKind, EngineRole, Reasoning, Sample};
 use serde::Deserialize;
 use serde_json::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use super::NoEngine;
 
 /// Where servers put a model's window in `/v1/models`.
 const WINDOW_FIELDS: [&str; 5] =

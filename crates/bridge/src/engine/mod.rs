@@ -4,12 +4,14 @@ mod counters;
 mod device;
 mod endings;
 mod key;
+mod learnt;
 mod lengths;
 mod listing;
 mod printing;
 mod reading;
 mod reasoning;
 mod rendering;
+mod replies;
 mod sample;
 mod sampling;
 mod tasks;
@@ -21,7 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, Response, StatusCode};
@@ -32,17 +34,18 @@ use quillpath_caller::{Client, Reply, Unanswered};
 use quillpath_core::offer::{EngineKind, EngineRole};
 use quillpath_core::task::Task;
 use quillpath_engine::Gauges;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::OnceCell;
 
 pub use self::counters::Counters;
 pub use self::device::MIXES_ADAPTERS;
-use self::endings::EndToken;
 pub use self::key::Key;
+use self::learnt::{EndToken, Habits, Sampling};
 pub use self::listing::Listing;
 pub use self::printing::{Odds, Subject, TEXTS, VARIANTS};
 pub use self::reading::Reading;
 pub use self::reasoning::declared_reasoning;
+pub use self::replies::{NoEngine, TooLong, Unsuccessful, read_up_to, read_whole};
 pub use self::tasks::lacks_endpoint;
 pub use self::tokenising::Tokenised;
 pub use self::usage::Usage;
@@ -51,34 +54,6 @@ use super::sources::Target;
 
 /// How SGLang refuses an adapter if it takes none.
 const NO_LORA: &[u8] = b"LoRA is not enabled";
-
-#[derive(Debug, thiserror::Error)]
-#[error("the engine's response is over the limit of {} MiB; ask for a stream", MAX_REPLY_BYTES >> 20)]
-pub struct TooLong;
-
-/// What answers at the address is nothing that a bridge can serve, and waiting will not change that.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct NoEngine(pub String);
-
-/// The engine has answered a request of the bridge's own with an error.
-#[derive(Debug, thiserror::Error)]
-#[error("{path} answered {status}")]
-pub struct Unsuccessful {
-    path: &'static str,
-    status: StatusCode,
-}
-
-impl Unsuccessful {
-    /// The status with which the engine has refused a request for good, if it has.
-    pub fn refusal(error: &anyhow::Error) -> Option<u16> {
-        Self::status(error).filter(|it| !matches!(it, 408 | 429 | 500 | 502..))
-    }
-
-    pub fn status(error: &anyhow::Error) -> Option<u16> {
-        Some(error.downcast_ref::<Self>()?.status.as_u16())
-    }
-}
 
 #[derive(Clone)]
 pub struct Engine {
@@ -98,8 +73,8 @@ pub struct Engine {
     /// It is one side of a split SGLang, and answers only a request that names the other.
     needs_room: Arc<AtomicBool>,
     end_token: Arc<Mutex<EndToken>>,
-    habits: Arc<Mutex<rendering::Habits>>,
-    sampling: Arc<Mutex<Arc<OnceCell<sampling::Sampling>>>>,
+    habits: Arc<Mutex<Habits>>,
+    sampling: Arc<Mutex<Arc<OnceCell<Sampling>>>>,
     client: Client,
     /// Its pages and its probes have connections of their own, so that a bridge which is short of open
     /// files still sees it live.
@@ -333,7 +308,7 @@ impl Engine {
     async fn complete(&self, client: &Client, body: Prefill<'_>) -> anyhow::Result<Option<u32>> {
         let body = match self.task {
             Task::Generate => self.unsplit(serde_json::to_vec(&body)?)?,
-            task => tasks::request(task, body.model, body.cache_salt, body.prompt),
+            task => least_request(task, body.model, body.cache_salt, body.prompt),
         };
         let path = self.task.path();
         let response = self.send_by(client, Method::POST, path, &[], body).await?;
@@ -365,14 +340,19 @@ fn is_garbled(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Unanswered::Garbled))
 }
 
-pub async fn read_whole(body: Reply) -> anyhow::Result<Bytes> {
-    read_up_to(body, MAX_REPLY_BYTES).await
-}
-
-pub async fn read_up_to(mut body: Reply, most_bytes: usize) -> anyhow::Result<Bytes> {
-    let mut bytes = Vec::new();
-    while body.read(&mut bytes).await.context("cannot read the engine's response")? {
-        ensure!(bytes.len() <= most_bytes, TooLong);
-    }
-    Ok(bytes.into())
+/// The least request of a task that has the engine read so long a prompt.
+fn least_request(task: Task, model: &str, salt: Option<&str>, prompt: &[u32]) -> Bytes {
+    let mut body = match task {
+        Task::Generate | Task::Tokenize => json!({"prompt": prompt, "max_tokens": 1}),
+        Task::Embed => json!({"input": prompt}),
+        Task::Rerank => {
+            let words = prompt.iter().flat_map(|it| [char::from(b'a' + (it % 26) as u8), ' ']);
+            json!({"query": "a", "documents": [String::from_iter(words)]})
+        }
+        Task::Detokenize => json!({"tokens": prompt}),
+        Task::Infill => json!({"input_prefix": "a", "input_suffix": "a", "n_predict": 1}),
+    };
+    body["model"] = model.into();
+    salt.into_iter().for_each(|salt| body["cache_salt"] = salt.into());
+    body.to_string().into()
 }

@@ -1,6 +1,5 @@
 //! Has an engine render a chat without answering it.
 
-use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
@@ -16,16 +15,6 @@ use crate::work::work_on;
 
 /// vLLM answers gpt-oss's chats through Harmony's library, and only `/tokenize` uses the template.
 const HARMONY: &str = "<|channel|>";
-
-/// What has been found out about the engine's present run.
-#[derive(Default)]
-pub(super) struct Habits {
-    prints_schemas: Option<bool>,
-    uses_harmony: Option<bool>,
-    streams_lack_usage: bool,
-    /// Whether a piece of a chat in each kind of place adds to the prompt.
-    pub counted_places: HashMap<u64, bool>,
-}
 
 impl Engine {
     /// Whether its streams may have all that its whole responses do.

@@ -8,22 +8,13 @@ use quillpath_engine::trial_salt;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::learnt::Sampling;
 use super::{Engine, read_whole};
 use quillpath_caller::{Event, Events};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// No template makes more tokens of a chat of one letter.
 const TEMPLATE_TOKENS: u32 = 1024;
-
-#[derive(Clone, Default)]
-pub struct Sampling {
-    /// Later releases take a chat's prompt as ids only with `--enable-prompt-token-ids`.
-    pub ignores_prompt_ids: bool,
-    /// It ends answers before the window does.
-    pub has_limit: bool,
-    /// Those that it applies unless a request sets them.
-    pub penalties: Vec<&'static str>,
-}
 
 const PENALTIES: [&str; 2] = ["presence_penalty", "frequency_penalty"];
 

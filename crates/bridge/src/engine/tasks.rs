@@ -8,10 +8,10 @@ use hyper::{Method, StatusCode};
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_engine::trial_salt;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::time::sleep;
 
-use super::{Engine, NoEngine, read_whole};
+use super::{Engine, NoEngine, least_request, read_whole};
 
 /// An engine that takes longer over a completion has that endpoint, and is busy.
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
@@ -20,26 +20,9 @@ pub fn lacks_endpoint(status: StatusCode) -> bool {
     matches!(status.as_u16(), 404 | 405 | 501)
 }
 
-/// The least request of a task that has the engine read so long a prompt.
-pub(super) fn request(task: Task, model: &str, salt: Option<&str>, prompt: &[u32]) -> Bytes {
-    let mut body = match task {
-        Task::Generate | Task::Tokenize => json!({"prompt": prompt, "max_tokens": 1}),
-        Task::Embed => json!({"input": prompt}),
-        Task::Rerank => {
-            let words = prompt.iter().flat_map(|it| [char::from(b'a' + (it % 26) as u8), ' ']);
-            json!({"query": "a", "documents": [String::from_iter(words)]})
-        }
-        Task::Detokenize => json!({"tokens": prompt}),
-        Task::Infill => json!({"input_prefix": "a", "input_suffix": "a", "n_predict": 1}),
-    };
-    body["model"] = model.into();
-    salt.into_iter().for_each(|salt| body["cache_salt"] = salt.into());
-    body.to_string().into()
-}
-
 impl Engine {
     pub async fn try_task(&self, task: Task, model: &str) -> anyhow::Result<(StatusCode, Value)> {
-        let body = request(task, model, Some(&trial_salt(0)), &[1]);
+        let body = least_request(task, model, Some(&trial_salt(0)), &[1]);
         let response = self.send(Method::POST, task.path(), &[], body).await?;
         let (status, reply) = (response.status(), read_whole(response.into_body()).await?);
         Ok((status, serde_json::from_slice(&reply).unwrap_or_default()))

@@ -1,5 +1,6 @@
 //! A bridge's links to the routers, for word of the others in its group.
 
+use crate::timing::ROUND;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -14,8 +15,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-
-use super::ROUND;
 
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A router that is silent for so long is dialled again.

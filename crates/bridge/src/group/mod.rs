@@ -28,8 +28,8 @@ use super::crew::Crew;
 use super::post::Post;
 use super::sources::{Duty, Roll, Rolls};
 use super::state::Bridge;
+use super::timing::ROUND;
 
-const ROUND: Duration = Duration::from_millis(250);
 /// A bridge that is asked to stop serves for at most so long while the others take over.
 const HAND_OVER: Duration = Duration::from_secs(5);
 /// Sessions wait so long for the trial of an engine that has been taken over.

@@ -15,6 +15,7 @@ use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
 use super::fold::can_fold;
+use super::replies::error_body;
 use super::scrub::{Place, may_have_media_ids, passes, without_media_ids};
 use super::{CallWatch, Evidence, RunningCounts, Stops, Truncation};
 
@@ -347,6 +348,16 @@ pub fn streamed_error(json: &[u8]) -> Option<u16> {
     json.strip_prefix(b"{")?.trim_ascii_start().strip_prefix(b"\"error\"")?;
     let message: Value = serde_json::from_slice(json).unwrap_or_default();
     Some(message["error"]["code"].as_u64().and_then(|code| code.try_into().ok()).unwrap_or(500))
+}
+
+/// An error's status and body, in whichever way the stream gave it.
+pub fn named_error(data: Bytes) -> (u16, Bytes) {
+    let body = match serde_json::from_slice::<serde_json::Value>(&data) {
+        Ok(error) if error.get("error").is_some() => data,
+        Ok(error) if error.is_object() => serde_json::json!({"error": error}).to_string().into(),
+        _ => error_body(&String::from_utf8_lossy(&data), "server_error"),
+    };
+    (streamed_error(&body).unwrap_or(500), body)
 }
 
 #[cfg(test)]

@@ -12,11 +12,10 @@ use quillpath_core::wire::Update;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use super::RelayJob;
 use super::ending::{Choices, says_nothing};
-use super::{Counted, Forecast, content_type};
-use crate::engine::Usage;
-use crate::engine::{MAX_REPLY_BYTES, TooLong};
+use super::replies::content_type;
+use super::{Counted, Forecast, RelayJob};
+use crate::engine::{MAX_REPLY_BYTES, TooLong, Usage};
 use quillpath_core::stop::StopScanner;
 
 /// The engine notices a closed connection at its next token or so. Other clients of its own can

@@ -8,12 +8,11 @@ use quillpath_core::wire::Update;
 use quillpath_node::clock::now;
 use tokio::time::timeout;
 
-use super::RelayJob;
-use super::body::{Outgoing, streamed_error};
+use super::body::{Outgoing, named_error, streamed_error};
 use super::ending::{Aborted, Choices, says_nothing};
 use super::fold::{Fold, Unfit};
-use super::stream::named_error;
-use super::{Forecast, JSON};
+use super::replies::JSON;
+use super::{Forecast, RelayJob};
 use crate::engine::{MAX_REPLY_BYTES, TooLong};
 use crate::timing::TICK;
 

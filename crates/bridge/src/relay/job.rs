@@ -22,12 +22,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use quillpath_blocks::Permit;
-use std::ops::Deref;
 
 use super::body::{Changes, Outgoing, as_stream, with_effort_for_switches};
 use super::bulk::Bulk;
 use super::fold::is_chat_that_differs;
-use super::{CountTurns, JSON, is_event_stream, refer};
+use super::replies::{JSON, is_event_stream, refer};
+use super::{CountTurns, RelayJob};
 use crate::engine::read_whole;
 use crate::facts::EngineFacts;
 use crate::handle::{Forecast, Handle};
@@ -46,19 +46,6 @@ fn with_own_id((name, mut value): (String, String)) -> (String, String) {
         value += &format!("-{:016x}", fastrand::u64(..));
     }
     (name, value)
-}
-
-pub struct RelayJob {
-    handle: Handle,
-    pub(super) counts: Arc<CountTurns>,
-}
-
-impl Deref for RelayJob {
-    type Target = Handle;
-
-    fn deref(&self) -> &Handle {
-        &self.handle
-    }
 }
 
 /// What a job is sent while it waits.

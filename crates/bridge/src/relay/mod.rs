@@ -3,6 +3,7 @@
 mod batch;
 mod body;
 mod bulk;
+mod caller;
 mod calls;
 mod cut;
 mod ending;
@@ -11,6 +12,8 @@ mod folded;
 mod job;
 mod moved;
 mod outbox;
+mod parts;
+mod replies;
 mod running;
 mod scrub;
 mod split;
@@ -24,27 +27,22 @@ mod window;
 
 use bytes::Bytes;
 use hyper::Response;
-use hyper::header::CONTENT_TYPE;
 use quillpath_caller::Reply;
 use quillpath_core::wire::{EngineResponse, EngineUsage, Relay, TokenSources, Update};
 use serde::de::IgnoredAny;
-use serde_json::json;
 
 use self::body::Outgoing;
-use self::calls::UnknownEnding;
-use self::calls::{CallWatch, Evidence};
+use self::calls::{CallWatch, Evidence, UnknownEnding};
 use self::ending::{Aborted, Choices};
-pub use self::job::{Inbox, RelayJob};
+pub use self::job::Inbox;
+pub use self::parts::{CountTurns, RelayJob};
+use self::replies::{JSON, content_type, error_body, refer};
 use self::running::RunningCounts;
 use self::stops::Stops;
-pub use self::tokens::CountTurns;
 use self::truncation::Truncation;
-use crate::engine::Usage;
-use crate::engine::{MAX_REPLY_BYTES, TooLong, read_up_to, read_whole};
+use crate::engine::{MAX_REPLY_BYTES, TooLong, Usage, read_up_to, read_whole};
 use crate::handle::{Counted, Forecast};
 use crate::work::work_on;
-
-pub(super) const JSON: &str = "application/json";
 
 /// Each `relay_` method returns the job's last update, which it has not sent.
 impl RelayJob {
@@ -234,24 +232,4 @@ impl RelayJob {
             usage.counts.cached.map(|it| forecast.batch.with(it)).map(self.saving(forecast));
         EngineUsage { prompt, cached, completion, after_events: None }
     }
-}
-
-/// An error that the client gets unless one other engine answers.
-pub(super) fn refer(status: u16, message: &str) -> Update {
-    let kind = if status < 500 { "invalid_request_error" } else { "server_error" };
-    let body = error_body(message, kind);
-    Update::EngineError(EngineResponse { status, content_type: JSON.into(), body })
-}
-
-pub(super) fn error_body(message: &str, kind: &str) -> Bytes {
-    json!({"error": {"message": message, "type": kind}}).to_string().into()
-}
-
-pub(super) fn is_event_stream(response: &Response<Reply>) -> bool {
-    content_type(response).starts_with("text/event-stream")
-}
-
-fn content_type(response: &Response<Reply>) -> String {
-    let value = response.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    value.unwrap_or(JSON).to_owned()
 }

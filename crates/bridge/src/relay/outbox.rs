@@ -10,8 +10,8 @@ use quillpath_core::{PROMISED_WAIT, Time};
 use quillpath_node::clock::now;
 use quillpath_splice::{Mould, Trail, has_media};
 
-use super::RelayJob;
-use super::{Forecast, JSON};
+use super::replies::JSON;
+use super::{Forecast, RelayJob};
 use crate::timing::next_multiple;
 
 /// vLLM gives the role before it looks at how a request has ended, and a parser may then be silent

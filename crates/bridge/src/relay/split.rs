@@ -16,12 +16,11 @@ use quillpath_splice::{Prompt, has_media, prompt_ids};
 use quillpath_split::{sglang, vllm, with_ticket, without_ticket};
 use tokio::time::{sleep, timeout};
 
-use super::RelayJob;
 use super::ending::Choices;
+use super::replies::{JSON, refer};
 use super::tokens::given_tokens;
-use super::{Counted, Forecast, JSON, refer};
-use crate::engine::Usage;
-use crate::engine::{Tokenised, read_whole};
+use super::{Counted, Forecast, RelayJob};
+use crate::engine::{Tokenised, Usage, read_whole};
 use crate::work::work_on;
 
 /// How long a router may take to send a ticket, while its job keeps a seat.

@@ -12,13 +12,13 @@ use quillpath_node::clock::{self, now};
 use quillpath_splice::{Chunk, Mould, Planner, Prompt, Seam, prompt_ids};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::RelayJob;
-use super::body::{Outgoing, streamed_error, with_trailing_fields};
+use super::body::{Outgoing, named_error, streamed_error, with_trailing_fields};
+use super::caller::Caller;
 use super::cut::meets_stop;
 use super::ending::{Aborted, Choices, says_nothing};
-use super::moved::Caller;
 use super::outbox::Outbox;
-use super::{Counted, Forecast, content_type, error_body};
+use super::replies::content_type;
+use super::{Counted, Forecast, RelayJob};
 use crate::engine::Usage;
 
 /// The end of a moved answer waits so long for its exact count of reasoning, which may need a seat.
@@ -46,16 +46,6 @@ enum Ending {
     /// This event completes a stop string that the engine does not know.
     Cut(Bytes),
     Error(u16, Bytes),
-}
-
-/// An error's status and body, in whichever way the stream gave it.
-pub fn named_error(data: Bytes) -> (u16, Bytes) {
-    let body = match serde_json::from_slice::<serde_json::Value>(&data) {
-        Ok(error) if error.get("error").is_some() => data,
-        Ok(error) if error.is_object() => serde_json::json!({"error": error}).to_string().into(),
-        _ => error_body(&String::from_utf8_lossy(&data), "server_error"),
-    };
-    (streamed_error(&body).unwrap_or(500), body)
 }
 
 impl RelayJob {

@@ -8,11 +8,10 @@ use quillpath_engine::Counts;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::RelayJob;
-use super::body::{Outgoing, streamed_error};
+use super::body::{Outgoing, named_error, streamed_error};
 use super::outbox::Outbox;
-use super::stream::named_error;
-use super::{Counted, Forecast, content_type, is_event_stream};
+use super::replies::{content_type, is_event_stream};
+use super::{Counted, Forecast, RelayJob};
 use crate::engine::{MAX_REPLY_BYTES, TooLong, lacks_endpoint, read_whole};
 use crate::work::work_on;
 use quillpath_node::clock::now;

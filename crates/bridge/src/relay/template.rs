@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::RelayJob;
 use super::body::without_no_thinking;
-use super::{JSON, error_body};
+use super::replies::{JSON, error_body};
 use crate::engine::{Tokenised, Unsuccessful};
 use crate::work::work_on;
 

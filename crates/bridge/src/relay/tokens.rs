@@ -7,24 +7,16 @@ use bytes::Bytes;
 use quillpath_core::wire::{Relay, Update};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::JSON;
-use super::RelayJob;
+use super::replies::JSON;
+use super::{CountTurns, RelayJob};
 use crate::engine::{Tokenised, TooLong};
 use crate::work::work_on;
 
 /// A count that takes longer gives up its turn.
 const PATIENCE: Duration = Duration::from_secs(30);
-
-/// Counts take no turn in the queue, and an engine tokenises all prompts in one line. So it is
-/// given one count at a time, and tenants take turns.
-#[derive(Default)]
-pub struct CountTurns {
-    tenants: [Mutex<()>; 32],
-    line: Mutex<()>,
-}
 
 /// A request's prompt, if that is a list of ids.
 pub(super) fn given_tokens(body: Bytes) -> Option<Vec<u32>> {

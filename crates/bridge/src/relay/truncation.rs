@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 
-use super::error_body;
+use super::replies::error_body;
 use super::running::without_counts;
 use crate::engine::Usage;
 

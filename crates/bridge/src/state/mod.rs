@@ -3,6 +3,7 @@
 mod keeping;
 mod own;
 mod process;
+mod scales;
 mod tries;
 mod unused;
 mod weights;
@@ -12,13 +13,12 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use quillpath_core::BLOCK_TOKENS;
 use quillpath_core::ledger::{Keeper, Ledger};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::offer::{EngineKind, NOBODY, Offer};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{Bridged, JobId, Load, Relay};
-use quillpath_core::{Seeds, ShortHash, Tenant, Time};
+use quillpath_core::{BLOCK_TOKENS, Namespace, Seeds, ShortHash, Tenant, Time};
 use quillpath_engine::{
     Agreement, Alarm, Evidence, Mirror, Pulse, Queue, SaltCheck, Sharing, Stamp, Ticket, Turn,
 };
@@ -30,12 +30,11 @@ use quillpath_node::link::Network;
 use quillpath_node::uplink::{RouterId, Uplink};
 
 pub use self::own::{PROBE, Planted, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
-use self::process::Process;
+use self::scales::Scales;
 use self::tries::Tries;
 pub use self::unused::Unused;
-use self::weights::Scales;
 use crate::args::Args;
-use crate::engine::{Engine, Listing};
+use crate::engine::{Engine, Listing, Reading};
 use crate::facts::EngineFacts;
 use crate::metrics::Metrics;
 
@@ -53,7 +52,7 @@ pub struct Bridge {
     shared_id: Option<u32>,
     /// Held while the engine's record is being saved.
     pub saving: tokio::sync::Mutex<()>,
-    pub process: Process,
+    process: Process,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
     pub is_up: watch::Sender<bool>,
@@ -460,4 +459,19 @@ impl Bridge {
             ..load
         }
     }
+}
+
+#[derive(Default)]
+struct Process {
+    /// Held during a check, so that all who wait for that share the next.
+    turn: tokio::sync::Mutex<()>,
+    known: parking_lot::Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    asked: Time,
+    reading: Reading,
+    /// Whose prompt was the last to be let through. Another of theirs can hit no stranger's.
+    last: Option<Namespace>,
 }

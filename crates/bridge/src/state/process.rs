@@ -4,32 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::{FutureExt, select_ok};
+use quillpath_core::Namespace;
 use quillpath_core::offer::EngineKind;
-use quillpath_core::{Namespace, Time};
 use quillpath_engine::SaltCheck;
 use quillpath_node::clock::now;
 use tokio::time::{sleep, timeout};
 
-use super::{Bridge, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
+use super::{Bridge, Process, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
 use crate::engine::Reading;
 
 /// After so long, a prompt waits neither for another's check nor for a page alone.
 const SLOW: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub struct Process {
-    /// Held during a check, so that all who wait for that share the next.
-    turn: tokio::sync::Mutex<()>,
-    known: parking_lot::Mutex<Known>,
-}
-
-#[derive(Default)]
-struct Known {
-    asked: Time,
-    reading: Reading,
-    /// Whose prompt was the last to be let through. Another of theirs can hit no stranger's.
-    last: Option<Namespace>,
-}
 
 impl Bridge {
     /// Call before the trial of a new process.

@@ -2,22 +2,20 @@
 //!
 //! `--weights-version` says so. A probe checks that word, and so runs only under a version.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use quillpath_core::Time;
 use quillpath_core::task::Task;
 use quillpath_core::weights::{Print, Weights};
 use quillpath_core::wire::{Leg, Relay};
 use quillpath_node::clock::now;
-use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::scales::Reading;
 use super::{Bridge, State};
-use crate::engine::{Listing, Odds, Subject, TEXTS, VARIANTS};
+use crate::engine::{Listing, Subject, TEXTS, VARIANTS};
 use crate::timing::INTERVAL;
 
 /// An engine serves after so long without its print, or after the second if requests wait for it.
@@ -36,57 +34,6 @@ const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 const MOST_ROUNDING: f64 = 0.4;
 /// No print would show less.
 const LEAST_CHANGE: f64 = 0.001;
-
-/// What is known of the weights of the bridge's model, and of each of its adapters.
-#[derive(Default)]
-pub struct Scales {
-    /// The model's latest, which routers steer by, and when it was last found to hold.
-    pub print: Option<Print>,
-    checked_at: Option<Time>,
-    doubted_at: Option<Time>,
-    /// The model has answered far from what its print says, and a new one is being taken.
-    is_changing: bool,
-    /// When a request last had it checked.
-    asked_at: Option<Time>,
-    /// Each is locked while the engine is asked, so that all who wait for that share the next answer.
-    readings: HashMap<Option<String>, Arc<Mutex<Reading>>>,
-}
-
-#[derive(Default)]
-struct Reading {
-    checked_at: Option<Time>,
-    print: Option<Print>,
-    /// The print holds for as long as a new glance is within `slack` of this one.
-    glance: Odds,
-    slack: f64,
-    /// Those of the engine's chat template, once it has answered about them.
-    tags: Option<String>,
-}
-
-impl Scales {
-    /// The engine may have other weights now.
-    pub fn doubt(&mut self) {
-        self.doubted_at = Some(now());
-    }
-
-    pub fn follow(&mut self, old: &Listing, new: &Listing) {
-        self.readings
-            .retain(|name, _| name.as_ref().is_none_or(|it| new.adapters.contains_key(it)));
-        if old.weights != new.weights {
-            self.doubt();
-        }
-    }
-
-    /// The print that a request could not wait for, once that has been taken.
-    pub fn late_print(&self, adapter: &Option<String>) -> Option<Print> {
-        let reading = self.readings.get(adapter)?.try_lock().ok()?;
-        reading.print.clone().filter(|_| reading.checked_at > self.doubted_at)
-    }
-
-    fn is_current(&self) -> bool {
-        self.checked_at > self.doubted_at
-    }
-}
 
 impl Bridge {
     fn takes_print(&self, listing: &Listing) -> bool {

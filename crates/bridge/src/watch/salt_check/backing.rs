@@ -9,9 +9,8 @@ use hyper::Method;
 use quillpath_core::offer::EngineKind;
 use serde_json::{Value, json};
 
-use super::ATTEMPTS;
-use crate::engine::Counters;
-use crate::engine::Unsuccessful;
+use super::trial::ATTEMPTS;
+use crate::engine::{Counters, Unsuccessful};
 use crate::watch::Watch;
 
 /// SGLang's flags that put no cache behind it. A final `*` stands for any ending.

@@ -8,10 +8,8 @@ use quillpath_core::task::{Task, Tasks};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::ATTEMPTS;
-use super::trial::may_be_too_long;
-use crate::engine::Engine;
-use crate::engine::Usage;
+use super::trial::{ATTEMPTS, may_be_too_long};
+use crate::engine::{Engine, Usage};
 use crate::state::{Planted, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
 use crate::watch::Watch;
 

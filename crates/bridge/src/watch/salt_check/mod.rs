@@ -26,8 +26,6 @@ use crate::state::{TRIAL_PATIENCE, new_salt};
 use crate::timing::TICK;
 use crate::watch::Watch;
 
-/// A busy engine may evict a trial's prompt before its end.
-const ATTEMPTS: usize = 3;
 /// Trials are repeated after pauses that double between these.
 const PAUSES: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(600)];
 /// A pause is at least so many times a trial's compute, beyond the part that no client would miss.

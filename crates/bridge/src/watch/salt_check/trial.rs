@@ -8,13 +8,13 @@ use quillpath_engine::SaltCheck;
 use quillpath_node::clock::now;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::ATTEMPTS;
-use crate::engine::Counters;
-use crate::engine::Unsuccessful;
+use crate::engine::{Counters, Unsuccessful};
 use crate::state::{Planted, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
 use crate::timing::TICK;
 use crate::watch::Watch;
 
+/// A busy engine may evict a trial's prompt before its end.
+pub(super) const ATTEMPTS: usize = 3;
 /// The longer prompts are for engines with large blocks.
 pub const PROMPT_TOKENS: [u32; 3] = [600, 2400, 9600];
 /// So often is a prompt sent while other requests blur the engine's counters.
