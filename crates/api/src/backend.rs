@@ -10,10 +10,11 @@ use quillpath_core::model::{ModelSpec, OutputToken};
 use quillpath_core::names::{Names, Needs};
 use quillpath_core::wire::{EarlierTries, EngineUsage, TokenSources};
 use quillpath_core::{Namespace, Tenant, Time};
+use quillpath_node::share::Unread;
 use quillpath_prompt::Prompt;
 use quillpath_routing::admission::Share;
 
-use super::{Meter, Refusal, Unread, Wording, Wordings};
+use super::{Meter, Refusal, Wording, Wordings};
 
 /// Answers requests that the API has authenticated, checked and tokenised.
 pub trait Backend: Send + Sync + 'static {

@@ -19,33 +19,23 @@ use quillpath_node::http::{Connection, MAX_BODY_BYTES};
 use quillpath_prompt::{Body, Counting, Kind, Prompt, rendering_bytes, write_ids};
 use serde_json::json;
 
-use super::admission::intake::Upload;
+use super::admission::intake::{Received, Upload};
 use super::admission::offload::Line;
 use super::answer::flow::broken_off;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
 use super::body::Reply;
+use super::endpoint::path_to_count;
 use super::error::ApiError;
 use super::head::Head;
 use super::metering::guess::Guess;
 use super::metering::tally::Tally;
 use super::naming::{check_tenant, conversation, needs, session_by};
-use super::prepare::{Received, suit_engines, window};
+use super::prepare::{suit_engines, window};
 use super::service::Service;
 use super::wording::{Misfits, Wordings};
 use super::{Answer, Backend, Outcome, Piece, Relayed, Request, Unread, Visit};
 use quillpath_tenants::Grant;
-
-/// The kinds of body that can be counted.
-pub const COUNTED: [Kind; 3] = [Kind::Tokenize, Kind::CountTokens, Kind::Responses];
-
-pub fn path_to_count(kind: Kind) -> &'static str {
-    match kind {
-        Kind::Completion | Kind::Chat | Kind::Tokenize => "/tokenize",
-        Kind::Messages | Kind::CountTokens => "/v1/messages/count_tokens",
-        Kind::Responses => "/v1/responses/input_tokens",
-    }
-}
 
 /// Who makes a body's tokens.
 enum Counter {
@@ -120,7 +110,7 @@ impl<B: Backend> Service<B> {
                 wordings.narrow(misfits, &served, &namespace.tenant, &mut needs)?;
                 let request = Request {
                     model: served.model.clone(),
-                    pass: head.pass(&self.api),
+                    pass: head.pass(&self.api.tenants),
                     share: grant.share,
                     max_wait: self.api.max_wait(&grant),
                     prompt,

@@ -20,7 +20,7 @@ use quillpath_prompt::{Prompt, rendering_bytes, without_refused_images};
 use serde_json::json;
 
 use super::admission::account::Account;
-use super::admission::intake::Upload;
+use super::admission::intake::{Received, Upload};
 use super::admission::offload::{Line, Patience};
 use super::answer::flow::Flow;
 use super::answer::output::Output;
@@ -31,6 +31,7 @@ use super::answer::stand_in::{EarlierText, StandIn};
 use super::answer::translate::{Asking, Translated};
 use super::answer::writer::Writer;
 use super::body::{self, Reply};
+use super::endpoint::PREFETCH;
 use super::error::{ApiError, BAD_IMAGE};
 use super::format::{Shape, Sink, Usage};
 use super::head::{Head, VERSION, header_value};
@@ -39,8 +40,8 @@ use super::metering::limits;
 use super::metering::streamed::StreamedText;
 use super::metering::tally::Tally;
 use super::naming::{NOT_JOINED, check_tenant};
-use super::prepare::{Asked, Received};
-use super::service::{PREFETCH, Service};
+use super::prepare::Asked;
+use super::service::Service;
 use super::{Answer, Backend, Outcome, Request, Unread};
 use quillpath_core::stop::TOKEN_BYTES;
 use quillpath_directory::quota::DECISION_TIME;
@@ -294,7 +295,7 @@ impl<B: Backend> Service<B> {
         Request {
             model: asked.model.clone(),
             namespace: asked.namespace.clone(),
-            pass: head.pass(&self.api),
+            pass: head.pass(&self.api.tenants),
             share,
             max_wait: self.api.max_wait(&asked.grant),
             needs: std::mem::take(&mut asked.needs),
@@ -475,9 +476,16 @@ impl Admitted {
             (Sink::default(), 0, std::mem::take(&mut asked.stop));
         if asked.is_streamed {
             let resumed = head.last_event_id.as_deref();
-            let digest =
-                Digest::new(*shape, asked, prompt, max_tokens, &stop, resumed, &account.turns)
-                    .await?;
+            let digest = Digest::new(
+                *shape,
+                (&asked.namespace, &asked.model),
+                prompt,
+                max_tokens,
+                &stop,
+                resumed,
+                &account.turns,
+            )
+            .await?;
             sink = Sink::resumable(digest.as_str());
             if let Some(id) = &head.last_event_id {
                 resumed_at = digest.position(id, max_tokens)?;

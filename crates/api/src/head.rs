@@ -9,7 +9,6 @@ use hyper::http::request::Parts;
 use quillpath_core::{KeyHash, Tenant};
 use quillpath_node::weight;
 
-use super::Api;
 use super::error::{ApiError, Dialect};
 use crate::Visit;
 use quillpath_node::http::Outlet;
@@ -55,7 +54,7 @@ pub struct Head {
 /// A request may wait for a worker, and the router may only then hear what it has missed.
 #[derive(Clone)]
 pub struct Pass {
-    api: Arc<Api>,
+    tenants: Arc<Tenants>,
     /// Only in a fleet of cells.
     pub visit: Option<Arc<Visit>>,
 }
@@ -63,7 +62,7 @@ pub struct Pass {
 impl Pass {
     /// Whether the cache of `tenant` still stands.
     pub fn admits_to(&self, tenant: &Tenant) -> bool {
-        !self.api.tenants.has_lost(tenant)
+        !self.tenants.has_lost(tenant)
     }
 }
 
@@ -223,8 +222,8 @@ impl Head {
         tenants.watch(tenant, self.key_hash())
     }
 
-    pub fn pass(&self, api: &Arc<Api>) -> Pass {
-        Pass { api: api.clone(), visit: self.visit.clone() }
+    pub fn pass(&self, tenants: &Arc<Tenants>) -> Pass {
+        Pass { tenants: tenants.clone(), visit: self.visit.clone() }
     }
 
     fn unauthorised(&self, why: Unserved) -> ApiError {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use hyper::StatusCode;
-use quillpath_core::catalog::Barred;
+use quillpath_core::catalog::{Barred, Catalog};
 use quillpath_core::ledger::Sense;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Names, Needs, Served, Standing};
+use quillpath_core::task::Task;
 use quillpath_core::{Namespace, Tenant, TenantTag};
 use quillpath_node::http::MAX_BODY_BYTES;
 use quillpath_prompt::{Body, Prompt};
@@ -29,6 +31,26 @@ pub fn check_tenant(served: &Served, tenant: &Tenant) -> Result<(), ApiError> {
         return Err(ApiError::new(StatusCode::FORBIDDEN, "permission_denied", message).unfit());
     }
     Ok(())
+}
+
+/// Fails if the model has engines, and all are known to lack the task.
+pub fn check_task(
+    catalog: Option<&Catalog>,
+    task: Task,
+    model: &ModelSpec,
+) -> Result<(), ApiError> {
+    let is_lacking = match catalog {
+        Some(catalog) => catalog.unserved.contains(task),
+        None => task != Task::Generate && !model.is_engine(),
+    };
+    let what = if task == Task::Generate { "completions or chats" } else { task.path() };
+    match is_lacking {
+        true => {
+            Err(ApiError::bad_request(format!("no engine of `{}` serves {what}", model.name))
+                .unfit())
+        }
+        false => Ok(()),
+    }
 }
 
 /// The session of a request that names none. Tenants that send the same `content` have their own.

@@ -4,27 +4,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quillpath_core::PROMISED_WAIT;
 use quillpath_core::catalog::Catalog;
 use quillpath_core::model::ModelSpec;
 use quillpath_core::names::{Needs, Served};
 use quillpath_core::task::Task;
-use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, Time};
+use quillpath_core::{MAX_PROMPT_TOKENS, Namespace, PROMISED_WAIT};
 use quillpath_prompt::{Body, Day, Dialect, Pending, Prompt, rendering_bytes};
 use quillpath_routing::admission::{Ask, Share};
 use tokio::time::Instant;
 
 use super::admission::account::Reservation;
-use super::admission::intake::Upload;
+use super::admission::intake::{Received, Upload};
 use super::admission::offload::{FLOOD_INTAKE, Line, Patience};
 use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
 use super::head::Head;
 use super::metering::limits;
-use super::naming::{check_cell, check_tenant, conversation, needs, opening};
+use super::naming::{check_cell, check_task, check_tenant, conversation, needs, opening};
 use super::service::Service;
-use super::tasks::check_task;
 use super::wording::{self, Misfits, Wordings};
 use super::{Backend, RefusalKind, Visit};
 use quillpath_node::clock;
@@ -77,13 +75,6 @@ impl Asked {
             + self.wordings.held_bytes()
             + self.mendable.as_ref().map_or(0, Bytes::len)
     }
-}
-
-/// A body that has arrived.
-pub struct Received {
-    pub bytes: Bytes,
-    pub arrived: Time,
-    pub patience: Patience,
 }
 
 impl<B: Backend> Service<B> {

@@ -10,8 +10,6 @@ use bytes::Bytes;
 use hyper::Response;
 use hyper::header::{HeaderName, HeaderValue};
 use quillpath_core::Namespace;
-use quillpath_core::catalog::Catalog;
-use quillpath_core::model::ModelSpec;
 use quillpath_core::names::Served;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{MAX_ORDER_WEIGHT, Relay};
@@ -20,7 +18,7 @@ use quillpath_prompt::{MAX_NAME_BYTES, Prompt, mended, repeated_bytes};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::admission::intake::Upload;
+use super::admission::intake::{Received, Upload};
 use super::admission::offload::Line;
 use super::answer::relay;
 use super::body::Reply;
@@ -28,8 +26,7 @@ use super::error::ApiError;
 use super::generate::source_headers;
 use super::head::Head;
 use super::metering::tally::Tally;
-use super::naming::{NOT_JOINED, check_cell, check_tenant, needs, session_by};
-use super::prepare::Received;
+use super::naming::{NOT_JOINED, check_cell, check_task, check_tenant, needs, session_by};
 use super::service::Service;
 use super::{Backend, Request, Unread, Visit, Wordings};
 use quillpath_tenants::Grant;
@@ -75,26 +72,6 @@ struct Read {
     user: Option<String>,
     answers: u32,
     session: u64,
-}
-
-/// Fails if the model has engines, and all are known to lack the task.
-pub fn check_task(
-    catalog: Option<&Catalog>,
-    task: Task,
-    model: &ModelSpec,
-) -> Result<(), ApiError> {
-    let is_lacking = match catalog {
-        Some(catalog) => catalog.unserved.contains(task),
-        None => task != Task::Generate && !model.is_engine(),
-    };
-    let what = if task == Task::Generate { "completions or chats" } else { task.path() };
-    match is_lacking {
-        true => {
-            Err(ApiError::bad_request(format!("no engine of `{}` serves {what}", model.name))
-                .unfit())
-        }
-        false => Ok(()),
-    }
 }
 
 impl<B: Backend> Service<B> {
@@ -171,7 +148,7 @@ impl<B: Backend> Service<B> {
         let reserved = if is_streamed { STREAM_BYTES } else { 0 };
         let mut request = Request {
             model: model.clone(),
-            pass: head.pass(&self.api),
+            pass: head.pass(&self.api.tenants),
             share: grant.share,
             max_wait: self.api.max_wait(&grant),
             namespace,

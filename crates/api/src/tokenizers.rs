@@ -19,7 +19,6 @@ use quillpath_core::offer::Sample;
 use quillpath_prompt::{Encoder, Likeness, Tokenizer};
 
 use crate::Backend;
-use crate::service::Service;
 use crate::wording::dialect;
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -157,12 +156,6 @@ impl Tokenizers {
 
     pub fn retire(&self, retired: &Retired) {
         self.embedded.retire(retired);
-    }
-}
-
-impl<B: Backend> Service<B> {
-    pub fn encoder(&self, model: &ModelSpec) -> Encoder {
-        self.api.tokenizers.of(model, self.backend.catalog(model).as_deref(), &self.backend.names())
     }
 }
 

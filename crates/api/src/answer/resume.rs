@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use hex::FromHex;
+use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Day, Prompt};
 
 use crate::admission::offload::{Line, Patience, Turns};
 use crate::error::ApiError;
 use crate::format::Shape;
-use crate::prepare::Asked;
 
 /// Names a request by all that decides its answer, and by nothing else.
 ///
@@ -39,7 +39,7 @@ impl Digest {
     /// that seed, and a stream that is resumed keeps the one that it began with.
     pub async fn new(
         shape: Shape,
-        Asked { namespace, model, .. }: &Asked,
+        (namespace, model): (&Namespace, &ModelSpec),
         prompt: &Arc<Prompt>,
         max_tokens: u32,
         stops: &[String],

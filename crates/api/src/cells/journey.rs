@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::shortcut::{Passed, Shortcut};
 use crate::Backend;
 use crate::admission::account::Reservation;
+use crate::admission::intake::Received;
 use crate::answer::resume::last_id;
 use crate::error::ApiError;
 use crate::format::{Envelope, Shape, Sink};
@@ -28,7 +29,6 @@ use crate::generate::cached_in;
 use crate::head::Head;
 use crate::metering::entry::CellTry;
 use crate::metering::tally::Tally;
-use crate::prepare::Received;
 use crate::service::Service;
 use quillpath_tenants::{Grant, Watch};
 

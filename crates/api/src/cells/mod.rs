@@ -25,11 +25,12 @@ use crate::Backend;
 use crate::admission::intake::Upload;
 use crate::admission::offload::Line;
 use crate::body::{self, EVENT_STREAM, Reply};
+use crate::endpoint::Endpoint;
 use crate::error::ApiError;
 use crate::head::Head;
 use crate::metering::tally::Tally;
 use crate::prepare::hold;
-use crate::service::{Endpoint, Service};
+use crate::service::Service;
 
 /// A longer body is searched for its opening on another thread.
 const LIGHT_BYTES: usize = 1 << 20;

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use hyper::Response;
 use quillpath_core::ledger::Sense;
-use quillpath_core::names;
 use quillpath_core::quota::Measure;
 use quillpath_core::wire::{EngineUsage, TokenSources};
-use quillpath_core::{Tenant, Time};
+use quillpath_core::{Tenant, Time, names};
 use quillpath_tenants::Watch;
 use quillpath_trace::Trace;
 use tokio::time::timeout;
@@ -91,7 +90,7 @@ impl Tally {
             metering,
             dialect: head.dialect,
             tenant: head.tenant().ok().cloned(),
-            pass: head.pass(&service.api),
+            pass: head.pass(&service.api.tenants),
             was_admitted: head.was_admitted(),
             job: None,
             began: None,

@@ -4,6 +4,7 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 use super::*;
+use crate::args::Sizes;
 
 const LIMIT: usize = 16 << 20;
 const BRIEF: Duration = Duration::from_millis(200);

@@ -1,6 +1,7 @@
 use std::collections::HashSet;
 
 use super::*;
+use crate::port::WARM_UP_TIME;
 
 #[tokio::test]
 async fn a_bad_request_is_told_its_cause() {

@@ -8,19 +8,24 @@ mod relay;
 mod transport;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Parser;
 use http_body_util::{BodyExt, Full};
 use hyper::{HeaderMap, StatusCode};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use quillpath_core::model::{ModelSpec, Seed};
 use quillpath_core::names::Names;
 use quillpath_core::wire::TokenSources;
 use quillpath_core::{Namespace, Tenant};
+use quillpath_directory::quota::Quotas;
+use quillpath_tenants::Tenants;
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -17,7 +17,7 @@ use self::decoder::{Decoder, Encoding};
 use super::account::Reservation;
 use super::offload::Patience;
 use crate::error::ApiError;
-use crate::prepare::Received;
+use quillpath_core::Time;
 use quillpath_node::http::{BUFFER_BYTES, Inbound, MAX_BODY_BYTES};
 use quillpath_node::lateness;
 
@@ -43,6 +43,13 @@ pub struct Upload {
     pub replacement: Option<Bytes>,
     /// It has been read by the first router.
     pub received: Option<Box<Received>>,
+}
+
+/// A body that has arrived.
+pub struct Received {
+    pub bytes: Bytes,
+    pub arrived: Time,
+    pub patience: Patience,
 }
 
 #[derive(Clone, Copy)]
