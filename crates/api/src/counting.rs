@@ -20,14 +20,14 @@ use quillpath_prompt::{Body, Counting, Kind, Prompt, rendering_bytes, write_ids}
 use serde_json::json;
 
 use super::admission::intake::{Received, Upload};
-use super::admission::offload::Line;
+use super::admission::offload::WorkLine;
 use super::answer::flow::broken_off;
 use super::answer::refusals::engine_error;
 use super::answer::relay;
 use super::body::Reply;
 use super::endpoint::path_to_count;
 use super::error::ApiError;
-use super::head::Head;
+use super::head::RequestHead;
 use super::metering::guess::Guess;
 use super::metering::tally::Tally;
 use super::naming::{check_tenant, conversation, needs, session_by};
@@ -47,7 +47,7 @@ impl<B: Backend> Service<B> {
     pub async fn count(
         &self,
         kind: Kind,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
@@ -78,7 +78,7 @@ impl<B: Backend> Service<B> {
     async fn counted(
         &self,
         kind: Kind,
-        head: &Head,
+        head: &RequestHead,
         grant: Arc<Grant>,
         Received { bytes, arrived, patience }: Received,
         tally: &mut Tally,
@@ -90,7 +90,7 @@ impl<B: Backend> Service<B> {
         // A template may take long over the shortest body.
         let choose = move || service.choose_counter(kind, &granted, visit.as_deref(), bytes);
         let (served, session, counter, peak) =
-            account.turns.on_thread(Line::Parse, patience, choose).await?;
+            account.turns.on_thread(WorkLine::Parse, patience, choose).await?;
         room.hold(held + peak)?;
         let (count, list) = match counter {
             Counter::Router(counting) => {
@@ -99,7 +99,7 @@ impl<B: Backend> Service<B> {
                     needs(&served, head, session, &namespace)?;
                 }
                 let finish = move || Ok(counting.finish()?.ids);
-                let ids = account.turns.on_thread(Line::Tokenise, patience, finish).await?;
+                let ids = account.turns.on_thread(WorkLine::Tokenise, patience, finish).await?;
                 let mut list = Vec::new();
                 (kind == Kind::Tokenize).then(|| write_ids(&ids, &mut list));
                 (ids.len(), Bytes::from(list))

@@ -21,7 +21,7 @@ use serde_json::json;
 
 use super::admission::account::Account;
 use super::admission::intake::{Received, Upload};
-use super::admission::offload::{Line, Patience};
+use super::admission::offload::{Patience, WorkLine};
 use super::answer::flow::Flow;
 use super::answer::output::Output;
 use super::answer::refusals::engine_error;
@@ -34,7 +34,7 @@ use super::body::{self, Reply};
 use super::endpoint::PREFETCH;
 use super::error::{ApiError, BAD_IMAGE};
 use super::format::{Shape, Sink, Usage};
-use super::head::{Head, VERSION, header_value};
+use super::head::{RequestHead, VERSION, header_value};
 use super::metering::batches::DoubtfulBatch;
 use super::metering::limits;
 use super::metering::streamed::StreamedText;
@@ -85,7 +85,7 @@ impl<B: Backend> Service<B> {
     pub async fn generate(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
@@ -101,7 +101,7 @@ impl<B: Backend> Service<B> {
     async fn answer(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
@@ -188,7 +188,7 @@ impl<B: Backend> Service<B> {
     pub async fn prefetch(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
@@ -240,7 +240,7 @@ impl<B: Backend> Service<B> {
     /// Reads a request's body, and says whose it is, after whether that can be relied on.
     pub async fn take_body(
         &self,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
         tally: &mut Tally,
@@ -258,7 +258,7 @@ impl<B: Backend> Service<B> {
     async fn admit(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
         tally: &mut Tally,
@@ -285,7 +285,7 @@ impl<B: Backend> Service<B> {
         Ok(Admitted { shape, asked, prompt: prompt.into(), arrived, in_socket, account })
     }
 
-    fn request(&self, admitted: &mut Admitted, head: &Head, output: Range<u32>) -> Request {
+    fn request(&self, admitted: &mut Admitted, head: &RequestHead, output: Range<u32>) -> Request {
         let reserved = admitted.unread_bytes();
         let Admitted { shape, asked, prompt, arrived, in_socket, account } = admitted;
         let mut share = asked.grant.share;
@@ -343,7 +343,7 @@ impl<B: Backend> Service<B> {
         request: &mut Request,
         grant: &Grant,
         output_tokens: u32,
-        head: &Head,
+        head: &RequestHead,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         request.meter = tally.meter(grant.has_limits());
@@ -364,7 +364,7 @@ impl<B: Backend> Service<B> {
         &self,
         grant: &Grant,
         estimate: [i64; 3],
-        head: &Head,
+        head: &RequestHead,
         tally: &mut Tally,
     ) -> Result<Vec<(HeaderName, HeaderValue)>, ApiError> {
         let unknown = || ApiError::unavailable("this router has stood still, and is catching up");
@@ -401,7 +401,7 @@ impl<B: Backend> Service<B> {
     }
 
     /// The last engine that was open to a tenant may have gone to another while its request waited.
-    fn bar_since(&self, asked: &Asked, head: &Head) -> Option<ApiError> {
+    fn bar_since(&self, asked: &Asked, head: &RequestHead) -> Option<ApiError> {
         let names = self.backend.names();
         let served = names.get(&asked.served.name)?;
         let in_fleet = head.visit.as_ref().map(|it| it.widen(&names, served));
@@ -458,7 +458,7 @@ impl Admitted {
         self.account.usual_answer_tokens().min(self.most_engine_tokens())
     }
 
-    async fn plan(&mut self, head: &Head) -> Result<Plan, ApiError> {
+    async fn plan(&mut self, head: &RequestHead) -> Result<Plan, ApiError> {
         let max_tokens = self.max_tokens();
         let Self { shape, asked, prompt, account, .. } = self;
         if head.last_event_id.is_some() && (asked.model.is_engine() || !asked.is_streamed) {
@@ -536,7 +536,7 @@ async fn mend(body: Bytes, tally: &mut Tally) -> Result<Option<Bytes>, ApiError>
     let room = tally.room.as_mut().expect("the body has its room");
     room.hold_more(rendering_bytes(&body))?;
     let work = move || Ok(without_refused_images(&body));
-    room.account.turns.on_thread(Line::Parse, Patience::usual(), work).await
+    room.account.turns.on_thread(WorkLine::Parse, Patience::usual(), work).await
 }
 
 async fn engine_failure(

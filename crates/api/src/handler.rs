@@ -15,7 +15,7 @@ use super::body::{self, Reply};
 use super::browsers::Welcome;
 use super::endpoint::Endpoint;
 use super::error::{ApiError, Dialect};
-use super::head::Head;
+use super::head::RequestHead;
 use super::prepare::{hold, window};
 use super::service::Service;
 use super::{Alias, Backend, Outcome, RefusalKind};
@@ -42,7 +42,7 @@ impl<B: Backend> http::Handler for Service<B> {
             false => Endpoint::at(request.uri().path(), request.method()),
         };
         let (parts, body) = request.into_parts();
-        let mut head = Head::read(&parts);
+        let mut head = RequestHead::read(&parts);
         // An id spares a request from being shed, and only these endpoints check it.
         head.last_event_id.take_if(|_| !matches!(endpoint, Ok(Endpoint::Generate(_))));
         let is_http1 = parts.version != Version::HTTP_2;
@@ -115,7 +115,7 @@ impl<B: Backend> Service<B> {
     pub async fn serve(
         &self,
         endpoint: Result<Endpoint, ApiError>,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Result<Response<Reply>, ApiError> {
@@ -147,7 +147,7 @@ impl<B: Backend> Service<B> {
         }
     }
 
-    fn models(&self, head: &Head, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
+    fn models(&self, head: &RequestHead, only: Option<&str>) -> Result<Response<Reply>, ApiError> {
         let grant = head.grant()?;
         let describe = |name: &str| {
             let served = self.resolve(grant, Some(name))?;

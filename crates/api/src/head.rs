@@ -34,7 +34,7 @@ const MAX_TRACE_HEADER_BYTES: usize = 512;
 
 /// Copied out, because a header's value pins the whole buffer that it was read into.
 #[derive(Clone)]
-pub struct Head {
+pub struct RequestHead {
     pub grant: Result<Arc<Grant>, Unserved>,
     key: Option<Arc<[u8]>>,
     pub visit: Option<Arc<Visit>>,
@@ -66,7 +66,7 @@ impl Pass {
     }
 }
 
-impl Head {
+impl RequestHead {
     pub fn read(request: &Parts) -> Self {
         let headers = &request.headers;
         let given = |name: HeaderName| {

@@ -14,7 +14,7 @@ use quillpath_prompt::{Body, Prompt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::ApiError;
-use super::head::{Head, VERSION};
+use super::head::{RequestHead, VERSION};
 use super::service::Service;
 use super::{Api, Backend, Visit};
 use crate::admission::intake::too_large;
@@ -80,7 +80,7 @@ pub fn opening(tenant: &Tenant, prompt: &Prompt) -> u64 {
 /// Fails if the client asks for a version of the weights that the name does not have.
 pub fn needs(
     served: &Served,
-    head: &Head,
+    head: &RequestHead,
     session: u64,
     namespace: &Namespace,
 ) -> Result<Needs, ApiError> {
@@ -99,7 +99,7 @@ pub fn needs(
 /// Fails if the request is to go to another cell, since only that has an engine for it now.
 pub fn check_cell(
     served: &Served,
-    head: &Head,
+    head: &RequestHead,
     needs: &Needs,
     tenant: &Tenant,
 ) -> Result<(), ApiError> {

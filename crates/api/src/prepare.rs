@@ -15,11 +15,11 @@ use tokio::time::Instant;
 
 use super::admission::account::Reservation;
 use super::admission::intake::{Received, Upload};
-use super::admission::offload::{FLOOD_INTAKE, Line, Patience};
+use super::admission::offload::{FLOOD_INTAKE, Patience, WorkLine};
 use super::answer::resume::day_of;
 use super::error::ApiError;
 use super::format::{Envelope, Shape};
-use super::head::Head;
+use super::head::RequestHead;
 use super::metering::limits;
 use super::naming::{check_cell, check_task, check_tenant, conversation, needs, opening};
 use super::service::Service;
@@ -81,7 +81,7 @@ impl<B: Backend> Service<B> {
     /// Refuses a request that its head is enough to refuse, or else waits for its turn to be read.
     pub async fn enter(
         &self,
-        head: &Head,
+        head: &RequestHead,
         room: &Reservation,
         patience: Patience,
     ) -> Result<(), ApiError> {
@@ -95,7 +95,7 @@ impl<B: Backend> Service<B> {
         room.account.turns.enter(patience).await
     }
 
-    pub fn patience(&self, head: &Head, body_bytes: usize) -> Result<Patience, ApiError> {
+    pub fn patience(&self, head: &RequestHead, body_bytes: usize) -> Result<Patience, ApiError> {
         let extra = self.api.max_wait(head.grant()?).saturating_sub(PROMISED_WAIT);
         let Share { weight, priority } = head.grant()?.share;
         let (cost, is_turn) =
@@ -106,7 +106,7 @@ impl<B: Backend> Service<B> {
 
     pub async fn receive(
         &self,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         room: &mut Reservation,
     ) -> Result<Received, ApiError> {
@@ -143,7 +143,7 @@ impl<B: Backend> Service<B> {
     pub async fn prepare(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         grant: Arc<Grant>,
         Received { bytes, patience, .. }: Received,
         room: &mut Reservation,
@@ -173,7 +173,7 @@ impl<B: Backend> Service<B> {
                         service.api.histories.watch(kind, &grant.tenant, Body::parse(kind, bytes)?);
                     service.begin(grant, visit.as_deref(), id, day, is_codex, body)
                 };
-                account.turns.on_thread(Line::Parse, patience, work).await?
+                account.turns.on_thread(WorkLine::Parse, patience, work).await?
             }
         };
         let held = bytes.len() + asked.held_bytes();
@@ -187,9 +187,12 @@ impl<B: Backend> Service<B> {
                 let body = bytes.clone();
                 let measure = move || Ok(pending.measure(&body)?);
                 let (pending, peak) =
-                    account.turns.on_thread(Line::Parse, patience, measure).await?;
+                    account.turns.on_thread(WorkLine::Parse, patience, measure).await?;
                 room.hold(held + peak)?;
-                account.turns.on_thread(Line::Tokenise, patience, || Ok(pending.finish()?)).await?
+                account
+                    .turns
+                    .on_thread(WorkLine::Tokenise, patience, || Ok(pending.finish()?))
+                    .await?
             }
             false => pending.finish()?,
         };

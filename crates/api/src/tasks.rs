@@ -19,12 +19,12 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::admission::intake::{Received, Upload};
-use super::admission::offload::Line;
+use super::admission::offload::WorkLine;
 use super::answer::relay;
 use super::body::Reply;
 use super::error::ApiError;
 use super::generate::source_headers;
-use super::head::Head;
+use super::head::RequestHead;
 use super::metering::tally::Tally;
 use super::naming::{NOT_JOINED, check_cell, check_task, check_tenant, needs, session_by};
 use super::service::Service;
@@ -78,7 +78,7 @@ impl<B: Backend> Service<B> {
     pub async fn task(
         &self,
         task: Task,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
     ) -> Response<Reply> {
@@ -99,7 +99,7 @@ impl<B: Backend> Service<B> {
     async fn begin_task(
         &self,
         task: Task,
-        head: &Head,
+        head: &RequestHead,
         body: &mut Upload,
         connection: &Arc<Connection>,
         (tally, headers): (&mut Tally, &mut Vec<(HeaderName, HeaderValue)>),
@@ -128,7 +128,7 @@ impl<B: Backend> Service<B> {
             session,
         } = match is_light {
             true => read()?,
-            false => account.turns.on_thread(Line::Parse, patience, read).await?,
+            false => account.turns.on_thread(WorkLine::Parse, patience, read).await?,
         };
         room.hold(2 * body.len() + prompt.held_bytes() + STREAM_BYTES)?;
         if Relay::weight(body.len(), prompt.keys().len()) > MAX_ORDER_WEIGHT {

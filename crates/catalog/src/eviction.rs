@@ -27,7 +27,7 @@ const IDLE_HOURS: u8 = 24;
 
 /// What a write has shown of its tenant's need for room.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Claim {
+pub(super) enum RoomClaim {
     New,
     /// Most of the tenant's blocks have been reused.
     Reused,
@@ -106,7 +106,7 @@ pub(super) struct Eviction {
     hours: [u64; 2],
     /// The blocks that have ever been added.
     added: u64,
-    /// For each [`Claim`].
+    /// For each [`RoomClaim`].
     candidates: [Candidates; 3],
     /// The account that had the most runs when that was last asked.
     most_runs: usize,
@@ -229,13 +229,13 @@ impl Eviction {
     }
 
     /// The claim of a run's tenant, for blocks that it has not missed.
-    pub fn claim(&self, slot: u32) -> Claim {
+    pub fn claim(&self, slot: u32) -> RoomClaim {
         let account = &self.accounts[self.entries[slot].account as usize];
-        if 2 * account.reused_blocks > account.blocks { Claim::Reused } else { Claim::New }
+        if 2 * account.reused_blocks > account.blocks { RoomClaim::Reused } else { RoomClaim::New }
     }
 
     /// The run to evict, to make room for a write.
-    pub fn victim(&mut self, claim: Claim) -> Option<u32> {
+    pub fn victim(&mut self, claim: RoomClaim) -> Option<u32> {
         let mut list = std::mem::take(&mut self.candidates[claim as usize]);
         let victim = loop {
             if list.evictions_left == 0 || list.heap.is_empty() {
@@ -257,7 +257,7 @@ impl Eviction {
 
     /// The run to evict when the `runs` that are held are too many. Tenants have equal shares of
     /// those too, or one's short writes would each cost another a whole chunk.
-    pub fn victim_among_runs(&mut self, claim: Claim, runs: usize) -> Option<u32> {
+    pub fn victim_among_runs(&mut self, claim: RoomClaim, runs: usize) -> Option<u32> {
         let usual = self.victim(claim)?;
         let has_share = |it: &Account| it.runs * self.accounts.len() as u64 >= runs as u64;
         let account = &self.accounts[self.entries[usual].account as usize];
@@ -271,29 +271,29 @@ impl Eviction {
     }
 
     /// Finds one if there is any account, because they cannot all be active and under their mean.
-    fn list_candidates(&mut self, list: &mut Candidates, claim: Claim) {
+    fn list_candidates(&mut self, list: &mut Candidates, claim: RoomClaim) {
         let active = self.accounts.iter().filter(|(_, it)| it.idle_hours < IDLE_HOURS).count();
         list.parts = active as u64;
         list.evictions_left = self.accounts.len();
         list.heap.clear();
         let safe =
-            self.accounts.iter().filter(|(_, it)| !self.may_lose(it, list.parts, Claim::New));
+            self.accounts.iter().filter(|(_, it)| !self.may_lose(it, list.parts, RoomClaim::New));
         self.sheltered =
             safe.fold((0, 0), |sum, (_, it)| (sum.0 + it.blocks, sum.1 + it.reused_blocks));
         let losers = self.accounts.iter().filter(|(_, it)| self.may_lose(it, list.parts, claim));
         list.heap.extend(losers.map(|(index, it)| Reverse((self.next_of(it).0, index as u32))));
     }
 
-    fn may_lose(&self, account: &Account, parts: u64, claim: Claim) -> bool {
+    fn may_lose(&self, account: &Account, parts: u64, claim: RoomClaim) -> bool {
         // A flood can hurry this count, which is why it serves only blocks that were missed.
         let is_idle = self.added - account.used_at > self.blocks;
         let has_half_a_share = 2 * account.blocks * parts >= self.blocks;
         account.idle_hours >= IDLE_HOURS
             || account.blocks * parts >= self.blocks
             || match claim {
-                Claim::New => false,
-                Claim::Reused => has_half_a_share && self.next_of(account).0.1 <= self.hours[0],
-                Claim::Missed => has_half_a_share || is_idle,
+                RoomClaim::New => false,
+                RoomClaim::Reused => has_half_a_share && self.next_of(account).0.1 <= self.hours[0],
+                RoomClaim::Missed => has_half_a_share || is_idle,
             }
     }
 

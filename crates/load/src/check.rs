@@ -37,7 +37,7 @@ impl Answer {
 }
 
 /// An answer to check.
-pub struct Claim {
+pub struct AnswerClaim {
     /// The tenant as the server knows it.
     pub tenant: Tenant,
     pub request: Request,
@@ -65,7 +65,7 @@ struct State {
 
 impl Checker<'_> {
     /// Sets `confirmed` on the claims that are right, and reorders them all.
-    pub fn check(&self, claims: &mut [Claim]) {
+    pub fn check(&self, claims: &mut [AnswerClaim]) {
         claims.par_sort_unstable_by(|a, b| {
             (&a.tenant, &a.request.segments).cmp(&(&b.tenant, &b.request.segments))
         });
@@ -79,7 +79,13 @@ impl Checker<'_> {
     }
 
     /// `claims` share their first `depth` segments, which `state` has read.
-    fn walk<'s>(&'s self, scope: &Scope<'s>, state: State, claims: &'s mut [Claim], depth: usize) {
+    fn walk<'s>(
+        &'s self,
+        scope: &Scope<'s>,
+        state: State,
+        claims: &'s mut [AnswerClaim],
+        depth: usize,
+    ) {
         let ended = claims.partition_point(|claim| claim.request.segments.len() == depth);
         let (ended, longer) = claims.split_at_mut(ended);
         if !ended.is_empty() {
@@ -89,7 +95,7 @@ impl Checker<'_> {
             }
             self.progress.inc(ended.len() as u64);
         }
-        let next = move |claim: &Claim| claim.request.segments[depth];
+        let next = move |claim: &AnswerClaim| claim.request.segments[depth];
         for claims in longer.chunk_by_mut(move |a, b| next(a).id == next(b).id) {
             let mut state = state.clone();
             scope.spawn(move |scope| {
@@ -164,7 +170,7 @@ mod tests {
             let at = Default::default();
             let request =
                 Request { at, tenant: tenant.clone(), segments, output_tokens: 3, zone: None };
-            Claim { tenant, request, answer, record: Some((0, index)), confirmed: false }
+            AnswerClaim { tenant, request, answer, record: Some((0, index)), confirmed: false }
         };
         let mut claims: Vec<_> = (0..1_200).map(claim).collect();
         let (progress, interrupted) = (&ProgressBar::hidden(), &AtomicBool::new(false));

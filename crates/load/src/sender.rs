@@ -13,7 +13,7 @@ use quillpath_core::wire::TokenSources;
 use tokio::runtime::Handle;
 
 use crate::Request;
-use crate::check::{Checker, Claim};
+use crate::check::{AnswerClaim, Checker};
 use crate::client::{Client, Ending, Exchange, Pool};
 use crate::crew::Crew;
 use crate::measure::{Outcome, Record};
@@ -46,7 +46,7 @@ pub struct Sender<'a> {
     pub crew: Crew,
     pub client: Arc<Client>,
     pub interrupted: &'a AtomicBool,
-    pub claims: Vec<Claim>,
+    pub claims: Vec<AnswerClaim>,
     /// Why requests failed, timed or not, and how often.
     pub failures: BTreeMap<String, u64>,
 }
@@ -129,7 +129,13 @@ impl Sender<'_> {
             let outcome = match ending {
                 Ending::Answered { tenant, answer, first_token, sources } => {
                     let record = Some((number, step.records.len() as u32));
-                    self.claims.push(Claim { tenant, request, answer, record, confirmed: false });
+                    self.claims.push(AnswerClaim {
+                        tenant,
+                        request,
+                        answer,
+                        record,
+                        confirmed: false,
+                    });
                     Outcome::Answered { first_token: first_token - (start + at), sources }
                 }
                 Ending::Refused { .. } => {
@@ -175,7 +181,7 @@ impl Sender<'_> {
             let (request, (ending, failures)) = self.next(&results)?;
             failures.into_iter().for_each(|cause| self.note_failure(cause));
             match ending {
-                Ending::Answered { tenant, answer, .. } => self.claims.push(Claim {
+                Ending::Answered { tenant, answer, .. } => self.claims.push(AnswerClaim {
                     tenant,
                     request,
                     answer,
@@ -205,7 +211,7 @@ impl Sender<'_> {
     }
 
     /// Checks the answers so far, and returns how many there were and the wrong ones.
-    pub fn check(&mut self, model: &ModelSpec) -> anyhow::Result<(usize, Vec<Claim>)> {
+    pub fn check(&mut self, model: &ModelSpec) -> anyhow::Result<(usize, Vec<AnswerClaim>)> {
         let mut claims = std::mem::take(&mut self.claims);
         let count = claims.len();
         let progress = &progress_bar("checking".into(), count);

@@ -12,7 +12,7 @@ use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace, Owner};
 use crate::body::Content;
 use crate::cost::{self, Effort};
 use crate::memo::{Checkpoint, Lookup, Memo, Page};
-use crate::prompt::Head;
+use crate::prompt::PromptHead;
 use crate::rendering::{Reader, Rendering};
 use crate::source::Source;
 use crate::{BadRequest, Body, Day, Dialect, Prompt, Tokenizer};
@@ -326,7 +326,7 @@ impl Reading {
         let rest = self.at().offset..self.source.len();
         let Self { root, source, reader, checkpoints, mut prompt, .. } = self;
         extend(&mut prompt, root, &source, reader, rest)?;
-        prompt.head = (prompt.tail().0 > 0).then_some(Head { source, checkpoints });
+        prompt.head = (prompt.tail().0 > 0).then_some(PromptHead { source, checkpoints });
         Ok(prompt)
     }
 }

@@ -12,7 +12,7 @@ pub struct Prompt {
     /// The tokens from the start of some block to the end.
     pub(crate) tail: Vec<u32>,
     /// Where the tokens before the tail come from, if there are any.
-    pub(crate) head: Option<Head>,
+    pub(crate) head: Option<PromptHead>,
     /// Those that have all but its last keys, in order.
     pub(crate) pages: Vec<Arc<Page>>,
     pub(crate) is_rendered: bool,
@@ -21,7 +21,7 @@ pub struct Prompt {
     pub(crate) day: Option<Day>,
 }
 
-pub(crate) struct Head {
+pub(crate) struct PromptHead {
     pub source: Source,
     /// In order, from the source's start on.
     pub checkpoints: Vec<Checkpoint>,
@@ -143,7 +143,7 @@ impl Prompt {
     /// The part of the source that has to be read again for the tokens from `block` on, if any.
     fn unread_from(&self, block: usize) -> Option<(&Source, &Checkpoint, &Checkpoint)> {
         let (first, _) = self.tail();
-        let Head { source, checkpoints } = self.head.as_ref().filter(|_| block < first)?;
+        let PromptHead { source, checkpoints } = self.head.as_ref().filter(|_| block < first)?;
         let from = &checkpoints[checkpoints.partition_point(|point| point.blocks <= block) - 1];
         // The tail begins with the spare tokens of the last checkpoint that was remembered.
         let to = &checkpoints[checkpoints.partition_point(|point| point.blocks < first)];

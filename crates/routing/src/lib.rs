@@ -35,8 +35,8 @@ use parking_lot::Mutex;
 pub use choice::{Obstacle, Search};
 pub use errands::Errand;
 pub use request::{
-    AttemptError, AttemptId, Bypass, Command, DEADLINE, Demands, Head, Input, MAX_FAULTS, Output,
-    PROMISED_WAIT, Refusal, Request, Surroundings,
+    AnswerHead, AttemptError, AttemptId, Bypass, Command, DEADLINE, Demands, Input, MAX_FAULTS,
+    Output, PROMISED_WAIT, Refusal, Request, Surroundings,
 };
 pub use score::Candidate;
 pub use stalls::{MOST_AGEING, Stalls};

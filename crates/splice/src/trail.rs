@@ -1,6 +1,6 @@
 //! What a bridge notes of a stream, so that another can go on with it.
 //!
-//! Its bytes are a [`Head`], four for each of the answer's tokens, a [`Note`], and two for that note's
+//! Its bytes are a [`TrailHead`], four for each of the answer's tokens, a [`Note`], and two for that note's
 //! length. Only the new tokens and the note are sent again. Both structures follow the rules for
 //! [messages](quillpath_core::wire), since the next bridge may be of another release.
 
@@ -40,7 +40,7 @@ impl Prompt {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Head {
+pub(crate) struct TrailHead {
     pub prompt: Option<Prompt>,
     /// The JSON of the first event's `id` and `created`, once there is one.
     pub names: Option<[Option<String>; 2]>,
@@ -127,7 +127,7 @@ pub(crate) struct Note {
 
 #[derive(Clone, Default)]
 pub struct Trail {
-    pub(crate) head: Head,
+    pub(crate) head: TrailHead,
     pub(crate) note: Note,
     pub(crate) tokens: Vec<u32>,
     /// So many of those had come when the client was last given something.
@@ -140,7 +140,7 @@ pub struct Trail {
 impl Trail {
     pub fn new(tracing: Tracing, version_or_path: &str, shown: Weights) -> Self {
         let weights = xxh3_64(version_or_path.as_bytes());
-        let head = Head { weights, shown, ..Head::default() };
+        let head = TrailHead { weights, shown, ..TrailHead::default() };
         Self { head, tracing, ..Self::default() }
     }
 
@@ -223,7 +223,8 @@ impl Trail {
     pub fn begin(&mut self, chunk: &Chunk, prompt: Option<Prompt>, (cached, guessed): (u32, u32)) {
         let cached = in_proportion(cached, guessed, prompt.map_or(guessed, |it| it.tokens));
         let names = [chunk.id, chunk.created].map(|it| it.map(|it| it.get().to_owned()));
-        self.head = Head { prompt, names: Some(names), cached, ..std::mem::take(&mut self.head) };
+        self.head =
+            TrailHead { prompt, names: Some(names), cached, ..std::mem::take(&mut self.head) };
         self.sent = None;
     }
 

@@ -13,7 +13,7 @@ use quillpath_core::Tenant;
 use super::offload::{Lines, Turns};
 use crate::RefusalKind;
 use crate::error::ApiError;
-use quillpath_node::http::{self, Claim, Connection};
+use quillpath_node::http::{self, Connection, ConnectionClaim};
 use quillpath_node::share::{Budget, Room, Share};
 
 /// A request's tasks and state, and the buffers of its connection here and in the kernel.
@@ -42,7 +42,7 @@ pub struct Account {
 pub struct Reservation {
     pub account: Arc<Account>,
     memory: Room,
-    pub claim: Claim,
+    pub claim: ConnectionClaim,
 }
 
 impl Accounts {

@@ -36,7 +36,7 @@ const LONGEST_STINT: Duration = Duration::from_millis(2);
 
 /// Work that waits for its turn. Each kind has a line of its own, so that new text never delays a hit.
 #[derive(Clone, Copy)]
-pub enum Line {
+pub enum WorkLine {
     /// Beginning to read a body.
     Entry,
     /// Parsing and hashing a long body, which even a prompt that is remembered needs.
@@ -114,7 +114,7 @@ fn has_been_idle() -> bool {
     PARKS.replace(parks) != parks
 }
 
-/// In the order of [`Line`]. Threads get half the cores, so that cold prompts cannot starve the
+/// In the order of [`WorkLine`]. Threads get half the cores, so that cold prompts cannot starve the
 /// streams in flight.
 fn one_tenants_turns(cores: usize) -> [usize; 4] {
     [8 * cores, cores.div_ceil(2), 2 * cores, cores.div_ceil(2)]
@@ -146,7 +146,7 @@ impl Lines {
 impl Turns {
     async fn take(
         &self,
-        line: Line,
+        line: WorkLine,
         patience: Patience,
     ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
         let mut turn = pin!(async {
@@ -185,7 +185,7 @@ impl Turns {
     /// CPU then has its backlog in a line, unread and ready to be refused, and not in front of every
     /// answer.
     pub async fn enter(&self, patience: Patience) -> Result<(), ApiError> {
-        let _turn = self.in_time(patience, pin!(self.take(Line::Entry, patience))).await??;
+        let _turn = self.in_time(patience, pin!(self.take(WorkLine::Entry, patience))).await??;
         if !has_been_idle() {
             self.reading.give_way().await;
             // Its stream will cost far more than its start, so a late router lets in fewer still.
@@ -203,8 +203,8 @@ impl Turns {
         is_shed && patience.may_be_shed()
     }
 
-    fn refuse(&self, line: Line) -> ApiError {
-        if let Line::Entry = line {
+    fn refuse(&self, line: WorkLine) -> ApiError {
+        if let WorkLine::Entry = line {
             *self.refused_at.lock() = Some(Instant::now());
         }
         RefusalKind::Tokenising.into()
@@ -230,7 +230,7 @@ impl Turns {
     /// Runs `work` on another thread.
     pub async fn on_thread<T: Send + 'static>(
         &self,
-        line: Line,
+        line: WorkLine,
         patience: Patience,
         work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
@@ -252,7 +252,7 @@ impl Turns {
         patience: Patience,
         mut step: impl FnMut() -> Result<bool, BadRequest>,
     ) -> Result<(), ApiError> {
-        let _turn = self.take(Line::Steps, patience).await?;
+        let _turn = self.take(WorkLine::Steps, patience).await?;
         let mut stint_ends = Instant::now();
         while step()? {
             let stopped = Instant::now();
@@ -276,7 +276,7 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(number) / 60).await;
             let ask = Ask { is_turn: is_resumed, ..Ask::default() };
             let _turn =
-                turns.take(Line::Entry, Patience { extra, ask, ..Patience::usual() }).await?;
+                turns.take(WorkLine::Entry, Patience { extra, ask, ..Patience::usual() }).await?;
             tokio::time::sleep(Duration::from_millis(200)).await;
             Ok::<_, ApiError>(())
         };
@@ -301,7 +301,7 @@ mod tests {
             let ask = Ask { is_turn: number % 100 == 1, ..Ask::default() };
             let patience = Patience { ask, ..Patience::usual() };
             let turns = if number.is_multiple_of(100) { quiet } else { noisy };
-            let Ok(_turn) = turns.take(Line::Entry, patience).await else {
+            let Ok(_turn) = turns.take(WorkLine::Entry, patience).await else {
                 return Some((number, patience.since.elapsed()));
             };
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -326,7 +326,7 @@ mod tests {
         assert_eq!(upload(noisy, 0).await, Ok(()));
         let request = |number| async move {
             tokio::time::sleep(Duration::from_millis(number)).await;
-            let _turn = noisy.take(Line::Entry, Patience::usual()).await;
+            let _turn = noisy.take(WorkLine::Entry, Patience::usual()).await;
             tokio::time::sleep(Duration::from_millis(20)).await;
         };
         let flood = futures_util::future::join_all((0..12_000).map(request));
@@ -356,7 +356,7 @@ mod tests {
     async fn a_tenant_whose_work_never_ends_takes_no_turn_from_another() {
         let lines = Lines::new(2);
         let (noisy, quiet) = (lines.turns(TenantTag(1)), lines.turns(TenantTag(2)));
-        for line in [Line::Entry, Line::Parse, Line::Steps, Line::Tokenise] {
+        for line in [WorkLine::Entry, WorkLine::Parse, WorkLine::Steps, WorkLine::Tokenise] {
             let take = |turns: &Turns| turns.take(line, Patience::usual()).now_or_never();
             let taken: Vec<_> = std::iter::from_fn(|| take(&noisy)).collect();
             assert!(!taken.is_empty() && take(&quiet).is_some());
@@ -367,7 +367,7 @@ mod tests {
     async fn a_burst_waits_for_its_turns_until_its_deadline() {
         let (turns, patience) = (Lines::new(1).turns(TenantTag(1)), Patience::usual());
         let work = |_| async {
-            let _turn = turns.take(Line::Tokenise, patience).await?;
+            let _turn = turns.take(WorkLine::Tokenise, patience).await?;
             tokio::time::sleep(DEADLINE / 10).await;
             Ok::<_, ApiError>(())
         };

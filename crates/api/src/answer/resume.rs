@@ -7,7 +7,7 @@ use quillpath_core::model::ModelSpec;
 use quillpath_core::{BLOCK_TOKENS, BlockKey, Namespace};
 use quillpath_prompt::{Day, Prompt};
 
-use crate::admission::offload::{Line, Patience, Turns};
+use crate::admission::offload::{Patience, Turns, WorkLine};
 use crate::error::ApiError;
 use crate::format::Shape;
 
@@ -65,7 +65,9 @@ impl Digest {
                 let mut patience = Patience::usual();
                 patience.ask.is_turn = true;
                 match last {
-                    Some(_) => Box::pin(turns.on_thread(Line::Tokenise, patience, chain)).await?,
+                    Some(_) => {
+                        Box::pin(turns.on_thread(WorkLine::Tokenise, patience, chain)).await?
+                    }
                     None => root,
                 }
             }

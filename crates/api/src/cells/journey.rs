@@ -26,7 +26,7 @@ use crate::answer::resume::last_id;
 use crate::error::ApiError;
 use crate::format::{Envelope, Shape, Sink};
 use crate::generate::cached_in;
-use crate::head::Head;
+use crate::head::RequestHead;
 use crate::metering::entry::CellTry;
 use crate::metering::tally::Tally;
 use crate::service::Service;
@@ -45,7 +45,7 @@ pub struct Journey<B> {
     watch: Watch,
     grant: Arc<Grant>,
     path: String,
-    head: Head,
+    head: RequestHead,
     body: Bytes,
     bearing: Bearing,
     /// The cell that is being asked, and its reply.
@@ -83,7 +83,7 @@ impl<B: Backend> Journey<B> {
     pub fn begin(
         (service, cells, connection): (Service<B>, Arc<Cells>, Arc<Connection>),
         path: String,
-        head: Head,
+        head: RequestHead,
         Received { bytes: body, arrived, .. }: Received,
         bearing: Bearing,
         room: Reservation,

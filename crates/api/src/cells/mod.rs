@@ -23,11 +23,11 @@ pub use self::guest::Visit;
 use self::journey::Journey;
 use crate::Backend;
 use crate::admission::intake::Upload;
-use crate::admission::offload::Line;
+use crate::admission::offload::WorkLine;
 use crate::body::{self, EVENT_STREAM, Reply};
 use crate::endpoint::Endpoint;
 use crate::error::ApiError;
-use crate::head::Head;
+use crate::head::RequestHead;
 use crate::metering::tally::Tally;
 use crate::prepare::hold;
 use crate::service::Service;
@@ -42,7 +42,7 @@ impl<B: Backend> Service<B> {
         &'a self,
         cells: &'a Arc<Cells>,
         (endpoint, path): (Endpoint, [&'static str; 2]),
-        head: &'a Head,
+        head: &'a RequestHead,
         body: &'a mut Upload,
         connection: &'a Arc<Connection>,
     ) -> BoxFuture<'a, Response<Reply>> {
@@ -62,7 +62,7 @@ impl<B: Backend> Service<B> {
             };
             let mut bearing = match received.bytes.len() {
                 ..=LIGHT_BYTES => find()?,
-                _ => room.account.turns.on_thread(Line::Parse, received.patience, find).await?,
+                _ => room.account.turns.on_thread(WorkLine::Parse, received.patience, find).await?,
             };
             bearing.model = self.model_meant(bearing.model.as_deref());
             let origin = (self.clone(), cells.clone(), connection.clone());

@@ -30,7 +30,7 @@ use crate::body::Reply;
 use crate::endpoint::Endpoint;
 use crate::error::{ApiError, Unfit};
 use crate::format::Shape;
-use crate::head::Head;
+use crate::head::RequestHead;
 use crate::metering::tally::Tally;
 use crate::prepare::hold;
 use crate::service::Service;
@@ -119,7 +119,7 @@ impl<B: Backend> Service<B> {
                 self.api.tenants.recognise(&request).ok_or(ReplyPart::Failed)?.into()
             }
         };
-        let head = Head::read(&parts).forwarded(visit, request.answer_id, grant, outlet);
+        let head = RequestHead::read(&parts).forwarded(visit, request.answer_id, grant, outlet);
         let patience = self.patience(&head, request.body.len()).or(Err(ReplyPart::Failed))?;
         if !is_own {
             hold(patience.since, || cells.is_informed()).await.or(Err(ReplyPart::Failed))?;
@@ -153,7 +153,7 @@ impl<B: Backend> Service<B> {
     async fn measure(
         &self,
         shape: Shape,
-        head: &Head,
+        head: &RequestHead,
         received: Received,
         connection: &Arc<Connection>,
     ) -> Result<(u32, u32), ApiError> {

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use super::Metering;
 use super::log::RequestLog;
 use crate::Outcome;
-use crate::head::Head;
+use crate::head::RequestHead;
 
 pub(super) const CELL_LINK_LOST: &str = "cell_link_lost";
 
@@ -67,7 +67,7 @@ pub struct CellTry {
 }
 
 impl CellTry {
-    pub(crate) fn of(head: &Head, past: &Itinerary) -> Self {
+    pub(crate) fn of(head: &RequestHead, past: &Itinerary) -> Self {
         Self {
             request: [(head.answer_id >> 32) as u32, head.answer_id as u32],
             number: past.retries + past.unfit.len() as u32,
@@ -80,7 +80,7 @@ impl CellTry {
 impl Metering {
     /// `None` unless there is a log or an exporter. Without a valid key there is nobody to bill, and
     /// anybody could fill the disk.
-    pub(super) fn entry(&self, path: [&str; 2], head: &Head) -> Option<Entry> {
+    pub(super) fn entry(&self, path: [&str; 2], head: &RequestHead) -> Option<Entry> {
         let is_wanted = self.log.is_some() || self.exporter.is_some();
         let grant = head.grant.as_ref().ok().filter(|_| is_wanted)?;
         let endpoint = path.concat();
@@ -104,7 +104,7 @@ impl Metering {
     pub(crate) async fn report_cut(
         &self,
         path: &str,
-        head: &Head,
+        head: &RequestHead,
         model: Option<&str>,
         cut: CellTry,
         cause: Option<&'static str>,

@@ -25,7 +25,7 @@ use super::streamed::{StreamedText, has_token};
 use crate::admission::account::Reservation;
 use crate::body::long_json;
 use crate::error::{ApiError, Dialect};
-use crate::head::{Head, Pass};
+use crate::head::{Pass, RequestHead};
 use crate::service::Service;
 use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use quillpath_directory::quota::Permit;
@@ -79,7 +79,7 @@ fn millis_since(time: Time) -> f64 {
 }
 
 impl Tally {
-    pub fn open<B>(service: &Service<B>, path: &str, suffix: &str, head: &Head) -> Self {
+    pub fn open<B>(service: &Service<B>, path: &str, suffix: &str, head: &RequestHead) -> Self {
         service.observer.received();
         let metering = service.api.metering.clone();
         let entry = metering.entry([path, suffix], head);

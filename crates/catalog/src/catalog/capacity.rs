@@ -14,7 +14,7 @@
 
 use super::{Arrival, Catalog, Path, blocks_in};
 use crate::Filed;
-use crate::eviction::Claim;
+use crate::eviction::RoomClaim;
 use quillpath_core::CHUNK_BLOCKS;
 use quillpath_core::wire::{ChunkOffer, ChunkWrite};
 
@@ -106,7 +106,7 @@ impl Catalog {
         }
     }
 
-    pub(super) fn make_room(&mut self, claim: Claim) {
+    pub(super) fn make_room(&mut self, claim: RoomClaim) {
         while self.are_files_beyond_capacity() && self.drop_provisional_run() {}
         while self.own_blocks() > self.limit() {
             self.evict_run(claim);
@@ -130,7 +130,7 @@ impl Catalog {
         let (keep, is_own) = (self.blocks().saturating_sub(blocks), self.provisional.is_empty());
         while self.blocks() > keep && self.drop_provisional_run() {}
         while self.blocks() > keep && is_own {
-            self.evict_run(Claim::New);
+            self.evict_run(RoomClaim::New);
         }
     }
 
@@ -138,7 +138,7 @@ impl Catalog {
     pub fn evict_file(&mut self) {
         let is_filed = |slot: &u32| self.files.of(*slot).is_some();
         let provisional = self.provisional.iter().rev().map(|run| run.slot).find(is_filed);
-        let next = provisional.or_else(|| self.eviction.victim(Claim::New).filter(is_filed));
+        let next = provisional.or_else(|| self.eviction.victim(RoomClaim::New).filter(is_filed));
         let oldest =
             || self.files().map(|it| it.0.slot).min_by_key(|&it| self.eviction.last_use(it));
         if let Some(slot) = next.or_else(oldest) {
@@ -146,7 +146,7 @@ impl Catalog {
         }
     }
 
-    fn evict_run(&mut self, claim: Claim) {
+    fn evict_run(&mut self, claim: RoomClaim) {
         let slot = self.eviction.victim(claim).expect("a run is held");
         self.evict_slot(slot);
     }
@@ -212,7 +212,7 @@ impl Catalog {
         while let Some(run) = self.provisional.first().filter(|_| self.provisional_blocks > keep) {
             self.adopt_run(run.slot);
         }
-        self.make_room(Claim::New);
+        self.make_room(RoomClaim::New);
         !self.provisional.is_empty()
     }
 
@@ -232,7 +232,7 @@ impl Catalog {
     /// Evicts some of the excess at once. Returns whether more is left.
     pub fn shrink(&mut self) -> bool {
         self.reduce_excess(BLOCKS_PER_STEP);
-        self.make_room(Claim::New);
+        self.make_room(RoomClaim::New);
         self.capacity > self.size
     }
 

@@ -16,7 +16,7 @@ pub use self::capacity::MEMORY_PER_BLOCK;
 use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
 use self::filed::Files;
 pub use self::restore::Restore;
-use super::eviction::{Claim, Eviction};
+use super::eviction::{Eviction, RoomClaim};
 use super::ghosts::Ghosts;
 use super::head::{Filed, Fingerprint, Head, Origin, Place, Size};
 use super::runs::{Run, RunId, RunRef, Runs};
@@ -416,7 +416,8 @@ impl Catalog {
                 } else if self.is_excess_released {
                     self.reduce_excess(weight);
                 }
-                let claim = if was_missed { Claim::Missed } else { self.eviction.claim(run.slot) };
+                let claim =
+                    if was_missed { RoomClaim::Missed } else { self.eviction.claim(run.slot) };
                 self.make_room(claim);
             }
         }

@@ -170,17 +170,17 @@ type Key<'a> = (&'a str, &'a str);
 type Version = (String, Option<String>);
 
 /// What the linked workers offer.
-type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, Claim>>;
+type Claims<'a> = BTreeMap<Key<'a>, BTreeMap<Traits, OfferClaim>>;
 
 /// The workers that offer one thing.
 #[derive(Clone)]
-struct Claim {
+struct OfferClaim {
     /// That of the best placed.
     reach: Reach,
     witnesses: BTreeSet<u32>,
 }
 
-impl Claim {
+impl OfferClaim {
     fn add(&mut self, other: &Self) {
         if self.reach == Reach::Closed {
             self.clone_from(other);
@@ -417,9 +417,10 @@ impl Census {
                 Some(_) => continue,
                 None => Reach::Closed,
             };
-            let claim = Claim { reach, witnesses: [worker.id].into() };
+            let claim = OfferClaim { reach, witnesses: [worker.id].into() };
             let kind = alike.entry((&worker.spec.name, &worker.report.offer, reach));
-            kind.and_modify(|(it, _): &mut (Claim, _)| it.add(&claim)).or_insert((claim, worker));
+            kind.and_modify(|(it, _): &mut (OfferClaim, _)| it.add(&claim))
+                .or_insert((claim, worker));
         }
         let mut claims = Claims::new();
         for (claim, worker) in alike.into_values() {
@@ -606,7 +607,7 @@ impl Census {
         name: &str,
         model: Arc<ModelSpec>,
         listing: Option<&Listing>,
-        mut claimed: BTreeMap<Traits, Claim>,
+        mut claimed: BTreeMap<Traits, OfferClaim>,
         holds: &HashMap<Version, Reach>,
     ) -> Served {
         let is_own = name == model.name;

@@ -85,7 +85,7 @@ tokio::task_local! {
 }
 
 /// Keeps a connection open until it is dropped.
-pub struct Claim(Arc<Connection>);
+pub struct ConnectionClaim(Arc<Connection>);
 
 impl Connections {
     pub fn new(limit: usize) -> Arc<Self> {
@@ -175,12 +175,16 @@ impl Connection {
         Self::new(None)
     }
 
-    pub fn claim(self: &Arc<Self>, tenant: &Tenant) -> Claim {
+    pub fn claim(self: &Arc<Self>, tenant: &Tenant) -> ConnectionClaim {
         self.add_claim(&mut self.state.lock(), tenant)
     }
 
     /// The same, if one of the `seats` is free. The requests of an HTTP/2 connection share the first's.
-    pub fn claim_seat(self: &Arc<Self>, tenant: &Tenant, seats: &Arc<Share>) -> Option<Claim> {
+    pub fn claim_seat(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        seats: &Arc<Share>,
+    ) -> Option<ConnectionClaim> {
         let state = &mut *self.state.lock();
         if state.seat.is_none() {
             state.seat = Some(seats.take(1).ok()?);
@@ -188,10 +192,10 @@ impl Connection {
         Some(self.add_claim(state, tenant))
     }
 
-    fn add_claim(self: &Arc<Self>, state: &mut State, tenant: &Tenant) -> Claim {
+    fn add_claim(self: &Arc<Self>, state: &mut State, tenant: &Tenant) -> ConnectionClaim {
         state.claims += 1;
         state.tenant = Some(tenant.clone());
-        Claim(self.clone())
+        ConnectionClaim(self.clone())
     }
 
     /// Says whether the latest request's body is to be read even if its client has gone.
@@ -297,7 +301,7 @@ impl Connection {
     }
 }
 
-impl Claim {
+impl ConnectionClaim {
     /// How long its request has lain in the socket. That is unknown over HTTP/2.
     pub fn unread(&self) -> Option<Duration> {
         self.0.state.lock().unread
@@ -318,7 +322,7 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for ConnectionClaim {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();
         state.claims -= 1;

@@ -43,7 +43,7 @@ use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
-pub use self::connections::{Claim, Connection};
+pub use self::connections::{Connection, ConnectionClaim};
 pub use self::drain::TooLate;
 pub use self::inbound::{CutShort, Inbound};
 pub use self::origin::{is_for_another_name, is_from_another_site};

@@ -30,7 +30,7 @@ use tracing::{debug, warn};
 
 use super::backoff::Limit;
 use super::handshake::{Peer, Proved};
-use super::line::{Encode, Leaving, Line, Place, Progress, Waiting};
+use super::line::{Encode, Leaving, LinkLine, Place, Progress, Waiting};
 use super::pulse::Pulse;
 use super::{PATIENCE, Urgency, direct};
 use crate::clock;
@@ -61,7 +61,7 @@ pub(super) struct Outbox {
     pub deferred: VecDeque<(Vec<u8>, Encode)>,
     deferred_bytes: usize,
     pub queued: Vec<u8>,
-    line: Line,
+    line: LinkLine,
     /// When a part of the line last left.
     line_moved: Time,
     /// Bytes that the writer has taken, and not yet given to the kernel.

@@ -40,14 +40,14 @@ pub struct Place {
 }
 
 #[derive(Default)]
-pub struct Line {
+pub struct LinkLine {
     light: Lane,
     /// Those that leave in pieces, one at a time.
     heavy: Lane,
     joined: u64,
 }
 
-impl Line {
+impl LinkLine {
     pub fn join(&mut self, tenant: TenantTag, message: Waiting) -> Place {
         self.joined += 1;
         let place = Place { is_heavy: message.weight > TURN_BYTES, tenant, number: self.joined };
@@ -185,14 +185,14 @@ mod tests {
 
     const BUSY: TenantTag = TenantTag(1);
 
-    fn join(line: &mut Line, tenant: TenantTag, weight: usize) {
+    fn join(line: &mut LinkLine, tenant: TenantTag, weight: usize) {
         let (encode, gone) = (Box::new(|_: &mut Vec<u8>| Ok(())), oneshot::channel().0);
         line.join(tenant, Waiting { weight, encode, progress: Progress::default(), gone });
     }
 
     /// The bytes that leave before a message, while `BUSY` keeps 40 of its `usual` weight waiting.
     fn wait_of(tenant: TenantTag, weight: usize, usual: usize) -> usize {
-        let (mut line, mut sent) = (Line::default(), 0);
+        let (mut line, mut sent) = (LinkLine::default(), 0);
         (0..40).for_each(|_| join(&mut line, BUSY, usual));
         join(&mut line, tenant, weight);
         while sent < 1 << 30 {

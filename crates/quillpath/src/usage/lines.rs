@@ -22,7 +22,7 @@ const DATE_BYTES: usize = "2000-01-01".len();
 pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 #[derive(Deserialize)]
-pub struct Line<'a> {
+pub struct LogLine<'a> {
     #[serde(borrow, rename = "time")]
     pub day: Day<'a>,
     pub tenant: Text<'a>,
@@ -105,7 +105,7 @@ pub fn open(path: &Path) -> Result<impl BufRead> {
     Ok(buffered(Box::new(LineFeeds { text, is_after_cr: false })))
 }
 
-pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>) -> Result<()>) -> Result<Damage> {
+pub fn read(path: &Path, mut take: impl FnMut(&LogLine<'_>) -> Result<()>) -> Result<Damage> {
     let (mut reader, mut bytes) = (open(path)?, Vec::new());
     let (mut damage, mut has_requests) = (Damage::default(), false);
     for number in 1.. {
@@ -118,7 +118,7 @@ pub fn read(path: &Path, mut take: impl FnMut(&Line<'_>) -> Result<()>) -> Resul
         // Files that were joined have their marks anywhere, and a power cut leaves zeros.
         let text = str::from_utf8(&bytes).map(|it| it.trim().trim_start_matches('\u{feff}'));
         let rest = text.map(|it| it.trim_start_matches('\0'));
-        let line = rest.ok().and_then(|it| serde_json::from_str::<Line>(it).ok());
+        let line = rest.ok().and_then(|it| serde_json::from_str::<LogLine>(it).ok());
         if text != rest || line.is_none() && text != Ok("") {
             damage.lines += 1;
             damage.first.get_or_insert(number);

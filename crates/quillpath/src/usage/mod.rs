@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use jiff::civil::Date;
 use quillpath_api::Outcome;
 
-use self::lines::{Line, Sources, Text};
+use self::lines::{LogLine, Sources, Text};
 use self::tries::{Tries, Try};
 use crate::output::remark;
 use crate::table::write_rows;
@@ -67,7 +67,7 @@ enum Column {
 }
 
 impl Column {
-    fn of<'a>(self, line: &'a Line<'_>) -> Option<&'a str> {
+    fn of<'a>(self, line: &'a LogLine<'_>) -> Option<&'a str> {
         let text = |it: &'a Option<Text<'_>>| it.as_ref().map(|it| &*it.0);
         match self {
             Self::Tenant => Some(&line.tenant.0),
@@ -84,7 +84,7 @@ impl Column {
     }
 }
 
-fn counts(line: &Line<'_>) -> Counts {
+fn counts(line: &LogLine<'_>) -> Counts {
     let Sources { fast, peer, store, computed } = line.prompt_tokens;
     [
         1,
@@ -101,7 +101,7 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
     ensure!(!days.is_empty(), "--since is after --until");
     let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::new());
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
-    let mut add = |line: &Line<'_>| {
+    let mut add = |line: &LogLine<'_>| {
         line.cell_try.into_iter().for_each(|it| tries.note(it));
         key.clear();
         // Other days share a row with no key, since a request's tries may be on both sides of midnight.

@@ -16,7 +16,7 @@ use quillpath_core::wire::{
 use quillpath_core::{BLOCK_TOKENS, BlockKey, CHUNK_BLOCKS, Time};
 use quillpath_prompt::{Folded, Prompt};
 use quillpath_routing::{
-    self as routing, AttemptId, Command, Demands, Head, Input, Obstacle, Output, Pool, Query,
+    self as routing, AnswerHead, AttemptId, Command, Demands, Input, Obstacle, Output, Pool, Query,
     Route, Surroundings,
 };
 use quillpath_trace::Choice;
@@ -437,7 +437,7 @@ impl Driver {
         Ok(())
     }
 
-    fn head(&self) -> &Head {
+    fn head(&self) -> &AnswerHead {
         self.state.head().expect("a driver is handed out only once its answer has begun")
     }
 }

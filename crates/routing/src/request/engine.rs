@@ -13,8 +13,8 @@ use foldhash::HashSet;
 
 use super::attempts::{Booking, MOST_SPARES};
 use super::{
-    AttemptError, AttemptId, Fate, Head, Input, MAX_FAULTS, Obstacle, Output, Refusal, Request,
-    Surroundings,
+    AnswerHead, AttemptError, AttemptId, Fate, Input, MAX_FAULTS, Obstacle, Output, Refusal,
+    Request, Surroundings,
 };
 use crate::Candidate;
 use quillpath_core::DEADLINE;
@@ -235,7 +235,7 @@ impl Request {
     fn pass_on(&mut self, response: EngineResponse) -> Output {
         let EngineResponse { status, content_type, body } = response;
         let relay = Some((status, content_type));
-        self.head = Some(Head { sources: TokenSources::default(), relay });
+        self.head = Some(AnswerHead { sources: TokenSources::default(), relay });
         self.demands.output = 0..0;
         Output::Relayed(body)
     }

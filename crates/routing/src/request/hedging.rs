@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::attempts::MOST_SPARES;
-use super::{AttemptError, AttemptId, Fate, Head, Input, Output, Request, Surroundings};
+use super::{AnswerHead, AttemptError, AttemptId, Fate, Input, Output, Request, Surroundings};
 use crate::retries::PRESSING;
 use quillpath_core::Time;
 use quillpath_core::scheduler::Priority;
@@ -91,7 +91,7 @@ impl Request {
         let outcome = match input {
             Input::Update(_, Update::Began { sources, tokens, token_time, .. }) => {
                 self.attempts.get_mut(id)?.begin(token_time, self.demands.output.start);
-                self.head.get_or_insert(Head { sources, relay: None });
+                self.head.get_or_insert(AnswerHead { sources, relay: None });
                 self.take_tokens(id, now, tokens)
             }
             Input::Update(_, Update::Tokens(tokens)) if has_tokens => {

@@ -167,7 +167,7 @@ pub struct Demands {
 }
 
 /// What is known once the answer has begun.
-pub struct Head {
+pub struct AnswerHead {
     pub sources: TokenSources,
     /// The status and content type of an engine's response.
     pub relay: Option<(u16, String)>,
@@ -180,7 +180,7 @@ pub struct Request {
     own_priority: Priority,
     /// Taken at the first step.
     ticket: Option<Ticket>,
-    head: Option<Head>,
+    head: Option<AnswerHead>,
     attempts: Attempts,
     /// The engines that have turned it down, and what the last one said.
     declined_by: Vec<Slot>,
@@ -300,7 +300,7 @@ impl Request {
         self.demands.needs.as_ref()?.window()
     }
 
-    pub fn head(&self) -> Option<&Head> {
+    pub fn head(&self) -> Option<&AnswerHead> {
         self.head.as_ref()
     }
 
@@ -588,12 +588,12 @@ impl Request {
             Update::Began { sources, tokens, token_time, .. } if !is_relayed => {
                 let given = self.demands.output.start;
                 self.attempts.lead.iter_mut().for_each(|it| it.begin(token_time, given));
-                self.head.get_or_insert(Head { sources, relay: None });
+                self.head.get_or_insert(AnswerHead { sources, relay: None });
                 self.take_tokens(id, now, tokens)?
             }
             Update::Tokens(tokens) if has_tokens => self.take_tokens(id, now, tokens)?,
             Update::RelayHead { status, content_type, sources } if self.head.is_none() => {
-                self.head = Some(Head { sources, relay: Some((status, content_type)) });
+                self.head = Some(AnswerHead { sources, relay: Some((status, content_type)) });
                 self.attempts.cancel_spares();
                 // Until a whole response is here, another engine can still be asked.
                 self.demands.is_streamed.then_some(Output::Begin)
