@@ -92,6 +92,12 @@ impl Pair {
         pair
     }
 
+    fn about_to_lose(batches: u64) -> Self {
+        let mut pair = Self::in_step();
+        pair.publisher.drop_batches(batches);
+        pair
+    }
+
     fn deliver(&mut self, reports: impl IntoIterator<Item = Report>) {
         for report in reports {
             self.intake.receive(Self::SLOT, &report, NO_LAG, self.now);
@@ -171,8 +177,7 @@ fn a_closed_link_ends_credit_before_the_indexer_hears_of_it() {
 
 #[test]
 fn an_idle_node_reveals_a_lost_last_event_at_the_next_probe() {
-    let mut pair = Pair::in_step();
-    pair.publisher.drop_batches(1);
+    let mut pair = Pair::about_to_lose(1);
     pair.set(0, 3);
     assert_eq!(pair.credit(0), 8);
     pair.probe();
@@ -184,8 +189,7 @@ fn an_idle_node_reveals_a_lost_last_event_at_the_next_probe() {
 
 #[test]
 fn one_gap_under_churn_causes_one_repair_however_slow() {
-    let mut pair = Pair::in_step();
-    pair.publisher.drop_batches(1);
+    let mut pair = Pair::about_to_lose(1);
     pair.set(1, 1);
     pair.set(1, 2);
     assert_eq!(pair.credit(0), 0);
@@ -203,8 +207,7 @@ fn one_gap_under_churn_causes_one_repair_however_slow() {
 
 #[test]
 fn a_gap_older_than_the_replay_buffer_is_mended_by_one_snapshot() {
-    let mut pair = Pair::in_step();
-    pair.publisher.drop_batches(10_000);
+    let mut pair = Pair::about_to_lose(10_000);
     (0..10_000).for_each(|round| pair.set(1, 1 + round % 8));
     assert!(pair.publisher.replay(2).is_none());
     pair.probe();
