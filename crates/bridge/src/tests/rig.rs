@@ -374,7 +374,9 @@ impl Rig {
         loop {
             match self.update().await {
                 Update::RelayHead { status, .. } => head = Some(status),
-                Update::RelayBody(bytes) => body += str::from_utf8(&bytes).unwrap(),
+                Update::RelayBody(bytes) | Update::RelayTraced { events: bytes, .. } => {
+                    body += str::from_utf8(&bytes).unwrap();
+                }
                 Update::RelayEnd(bytes) => {
                     assert!(!bytes.is_empty() && !body.contains("[DONE]"));
                     return (head, body + str::from_utf8(&bytes).unwrap(), ENDED);
