@@ -44,3 +44,24 @@ A search for runs of six equal lines found only traits' signatures in the produc
 `api` reached 9,958 lines, so the tenants file became the crate `tenants`. It had used nothing else of `api`.
 
 The `blocks-v4` mark and the empty folder `tenants.json` stay, though only earlier releases look at them. Without them, one that is started on today's folder would delete blocks, or give a tenant's cache to another.
+
+## Layers inside `bridge` and `api`
+
+**Problem.** Many of their files imported each other, so none could be read first. A script counted the files in each cycle of `use` lines and paths.
+It leaves out tests, follows re-exports to their source, and counts a parent's use of its child. A review of c50942ea, which counted otherwise, gave 20 and 14.
+
+| Files in each cycle | c50942ea | Before this step | After |
+|---|---|---|---|
+| `bridge` | 39, 3 | 9, 7, 4, 3, 2, 2 | None |
+| `api` | 32, 3, 3, 2, 2 | 34, 3 | 3 |
+
+Nearly every cycle came from a file that held both a type and its highest user. `Api` lay beside `serve`, `Service` beside the handler, and `RelayJob` beside the job's whole course. Each type moved down into a file of its own.
+Only two signatures changed: a `Pass` holds the tenants in place of the whole `Api`, and a `Digest` takes the two fields that it reads.
+
+**What it does not show.** Calls of methods are no imports. `Service`, `RelayJob`, `Engine` and `Bridge` still have methods in many files, which may call each other. Some private fields became visible to their folder.
+The request log and its spool and reserve, which share one lock's state, still form a cycle.
+
+**A miss.** `bridge` was to end below its 13,243 lines of c50942ea, and has about 14,100. The flags for earlier routers were three lines of it, and the new files' imports added about 45.
+A search for public names that occur only once found none in the product.
+
+`Claim`, `Line` and `Head` now each name one type that other files can use: the scheduler's, admission's and the catalog's.
