@@ -220,17 +220,19 @@ async fn an_answer_that_the_engine_aborts_does_not_look_whole() {
         let events = format!("data: 1\n\ndata: {aborted}\n\ndata: [DONE]\n\n");
         rig.call().await.1.send(events.into_response()).unwrap();
         let (status, relayed, end) = rig.response().await;
-        assert_eq!((status, relayed.contains("[DONE]"), end), (Some(200), false, Update::Failed));
+        let check_end = |end| match reason {
+            r#""abort""# => assert!(matches!(end, Update::Declined(it) if it.status == 503)),
+            _ => assert_eq!(end, Update::Failed),
+        };
+        assert_eq!((status, relayed.contains("[DONE]")), (Some(200), false));
+        check_end(end);
         if reason != "null" {
             assert_eq!(relayed, "data: 1\n\n");
             rig.relay(&open(), &json!({}), 10, 0);
             rig.call().await.1.send(aborted.into_response()).unwrap();
             let (status, relayed, end) = rig.response().await;
             assert_eq!((status, &*relayed), (None, ""));
-            match reason {
-                r#""abort""# => assert!(matches!(end, Update::Declined(it) if it.status == 503)),
-                _ => assert_eq!(end, Update::Failed),
-            }
+            check_end(end);
         }
     }
 }

@@ -377,6 +377,8 @@ impl Rig {
                 Update::RelayBody(bytes) | Update::RelayTraced { events: bytes, .. } => {
                     body += str::from_utf8(&bytes).unwrap();
                 }
+                // The stream goes on unless its router moves it.
+                Update::Stalled { .. } if head.is_some() => {}
                 Update::RelayEnd(bytes) => {
                     assert!(!bytes.is_empty() && !body.contains("[DONE]"));
                     return (head, body + str::from_utf8(&bytes).unwrap(), ENDED);
