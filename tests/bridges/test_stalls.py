@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from cluster import eventually
 from engine import words
-from fleet import ask, credit, in_background, status_of
+from fleet import ask, credit, in_background, known_bug, promise, status_of
 
 
 def ids(seed, count):
@@ -590,3 +590,17 @@ def test_a_prompt_is_answered_although_its_adapter_is_far_slower_than_the_model(
             assert has_answered(ask(router, ids(f"{seed} {turn}", 8000), stream=True), 4)
     answer = ask(router, ids(2, 6000), model="tuned", stream=True)
     assert has_answered(answer, 4), answer.body
+
+
+@known_bug("woken_bridge_waits_afresh")
+def test_a_bridges_pause_earns_no_time_for_a_stream_whose_engine_has_frozen(nodes, pool):
+    router, [engine] = bridged(nodes, 1)
+    fields = {"stream": True, "max_tokens": 999, "on_event": lambda _: engine.thawed.clear()}
+    answer = pool.submit(ask, router, [1, 2], **fields)
+    eventually(lambda: not engine.thawed.is_set(), "a token")
+    time.sleep(3.5)
+    with nodes["bridge-0"].paused():
+        time.sleep(1.5)
+    *_, (last_token, _, _), (ended, _, error) = answer.result().events
+    assert "error" in error
+    promise(ended - last_token < 10, ended - last_token)

@@ -10,8 +10,11 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, key, metric, pair
+from fleet import ask, key, known_bug, metric, pair, promise
 from world import World, answered, cell_of, cells_at, prompt_at, sees
+
+#: The states of a cell that takes requests.
+IN = ("filling", "live")
 
 
 @pytest.fixture(scope="module")
@@ -131,6 +134,22 @@ def test_requests_stay_in_their_region_and_cells_drain_and_fill_gradually(world)
     world.cells["c"]["worker-0"].kill()
     sees(world["c"], c="down")
     assert set(homes(world["c"])) == {"a"}
+
+
+@known_bug("unheard_fleet_fills_at_once")
+def test_a_cell_that_starts_before_it_hears_the_others_fills_gradually(world):
+    world.start("ab")
+    homes(world["a"])
+    world.kill("b")
+    assert set(homes(world["a"])) == {"a"}
+    with world["a"].paused():
+        for node in world.cells["b"].nodes:
+            node.start(*["--cell-ramp-s", 100_000] * (node.role == "router"))
+        world["b"].answers("/live")
+        eventually(lambda: cells_at(world["b"]).get("b", {}).get("state") in IN, "its return")
+    eventually(lambda: cells_at(world["a"])["b"]["state"] in IN, "the news of its return")
+    fill = cells_at(world["a"])["b"]["fill"]
+    promise(fill < 0.01, fill)
 
 
 def test_only_cold_work_spills_and_it_stays_where_it_went(world, pool):
