@@ -12,6 +12,7 @@ import queue
 import time
 import zlib
 from collections import OrderedDict
+from pathlib import Path
 from types import SimpleNamespace as Fields
 
 HASH_TOKENS, TENSOR_BYTES, UNPADDED_BYTES, TOKENS_PER_S = 32, 16 << 10, 15 << 10, 10_000
@@ -32,7 +33,11 @@ def chained(seed, tokens, lookahead):
 
 
 class HostTier:
-    def __init__(self, rows, row_bytes):
+    def __init__(self, rows, row_bytes, path):
+        # These stand for the table's files, which vLLM removes only when it ends in good order.
+        self._mmap_region = Fields(mmap_path=str(path))
+        for segment in "", ".1":
+            Path(f"{path}{segment}").touch()
         self.table = memoryview(bytearray(rows * row_bytes))
         self.row_bytes, self.free, self.chunks = row_bytes, list(range(rows)), OrderedDict()
 
@@ -110,7 +115,7 @@ class Offloading:
         self.ranks = vllm_config.parallel_config.tensor_parallel_size
         if role == "scheduler":
             rows = kv_cache_config.host_rows
-            self.tier = HostTier(rows, self.ranks * 2 * TENSOR_BYTES)
+            self.tier = HostTier(rows, self.ranks * 2 * TENSOR_BYTES, kv_cache_config.host_file)
             config = Fields(kv_group_configs=self.groups, tokens_per_hash=HASH_TOKENS)
             manager, self.status = Fields(primary_tier=self.tier), {}
             self.connector_scheduler = Fields(config=config, manager=manager)
@@ -225,6 +230,10 @@ def configure(args, config, cache):
     ]
     full = (it for it in groups if not it.sliding_window_size_in_chunks)
     cache.host_rows = sum(args.tokens // it.tokens_per_chunk for it in full)
+    # In 0.32, every connector is given the first one's.
+    is_mixed_up = args.second_connector == "NixlPullConnector" and args.release == "0.32.0"
+    cache.partners_handshake = {(0, 0): Fields()} if is_mixed_up else {}
+    cache.host_file = f"{args.socket}.mmap"
     config.num_hash_lookahead_tokens, config.attention_config = args.lookahead, None
     vars(config.cache_config).setdefault("prefix_caching_hash_algo", "sha256")
     if args.drafter:
@@ -243,7 +252,7 @@ class Engine:
             worker = connector(config, rank, cache)
             worker.register_kv_caches({"layer": Fields(dtype="", shape=(), device=Fields(type=""))})
             handshake[0, rank] = worker.get_handshake_metadata()
-        self.scheduler.set_xfer_handshake_metadata_pp_aware(handshake)
+        self.scheduler.set_xfer_handshake_metadata_pp_aware(handshake | cache.partners_handshake)
         self.blocks = cache.num_blocks
 
     def used_blocks(self):

@@ -195,7 +195,7 @@ def configuration(args, settings, index):
     attention = type(args.layer, (Fields,), {})(attn_backend=backend, kv_cache_dtype=args.encoding)
     attention.get_attn_backend = lambda: backend
     config = VllmConfig(
-        kv_transfer_config=Fields(kv_connector_extra_config=settings, engine_id="e"),
+        kv_transfer_config=Fields(kv_connector_extra_config=settings, kv_role="kv_both"),
         parallel_config=Fields(
             **ranks,
             **worker,

@@ -30,8 +30,6 @@ PLUGIN = {
     "kv_role": "kv_both",
     "kv_connector_extra_config": {"socket": "{socket}"},
 }
-# An engine that is killed leaves its host tier in a file of this name.
-ENGINE_ID = f"quillpath-{os.getpid()}-"
 # These keep the programs on loopback, and stop them from reporting their use.
 SETTINGS = ["VLLM_HOST_IP=127.0.0.1", "GLOO_SOCKET_IFNAME=lo"]
 SETTINGS += ["VLLM_NO_USAGE_STATS=1", "DO_NOT_TRACK=1"]
@@ -47,7 +45,6 @@ def tier(host_bytes: int) -> dict[str, Any]:
     return PLUGIN | {
         "kv_connector": "QuillpathTier",
         "kv_connector_module_path": "quillpath_vllm.tier",
-        "engine_id": ENGINE_ID + "{port}",
         "kv_connector_extra_config": {"socket": "{socket}", "cpu_bytes_to_use": host_bytes},
     }
 
@@ -56,11 +53,6 @@ def vllm_for(connector: dict[str, Any] | None, programs: Path) -> list[str]:
     if "QuillpathTier" in str(connector):
         return [f"{programs}/python", str(Path(__file__).with_name("host_tier_on_cpu.py"))]
     return [f"{programs}/vllm"]
-
-
-def remove_host_tiers() -> None:
-    for file in Path("/dev/shm").glob(f"vllm_offload_{ENGINE_ID}*"):
-        file.unlink(missing_ok=True)
 
 
 def environment(*extras: str) -> Path:
@@ -135,7 +127,6 @@ def running(
 ) -> Iterator[Fleet]:
     with contextlib.ExitStack() as stack:
         logs = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="quillpath-")))
-        stack.callback(remove_host_tiers)
         fleet = Fleet(engines, logs, stack, stores, bridge_flags)
         with fleet.tenants.open("a") as tenants:
             tenants.writelines(f"tenants.{name}.max_wait_s = {max_wait_s}\n" for name in KEYS)

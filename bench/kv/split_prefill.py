@@ -1,6 +1,7 @@
 """Checks on live vLLM that a prefiller loads from the store, and that its decoder answers rightly.
 
-Both engines have NIXL's connector beside the plug-in, and the prefiller's memory is too small.
+Both engines have NIXL's connector beside the plug-in, and the prefiller's memory is too small. They
+need vLLM 0.36, given by --programs.
 """
 
 import json
@@ -21,7 +22,7 @@ def main() -> None:
         engines.tier(HOST_BYTES["plain"]),
     )
     nixl = {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
-    both = {"kv_connector": "MultiConnector", "kv_role": "kv_both", "engine_id": tier["engine_id"]}
+    both: dict[str, object] = {"kv_connector": "MultiConnector", "kv_role": "kv_both"}
     both["kv_connector_extra_config"] = {"connectors": [nixl, tier]}
     vllm, flags = (
         engines.vllm_for(tier, programs),

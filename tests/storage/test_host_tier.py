@@ -142,6 +142,7 @@ def test_loads_that_exceed_the_host_tier_give_right_answers_and_free_it(start):
         ("--stages=2", "pipeline parallelism"),
         ("--drafter=/dev", "without files of weights"),
         ("--second-connector=LMCacheConnectorV1", "a second KV connector"),
+        ("--second-connector=NixlPullConnector", "split prefill beside it on vLLM 0.32.0"),
     ],
 )
 def test_an_untested_engine_is_declined_by_name(start, flag, name):
@@ -160,7 +161,7 @@ def test_an_untested_engine_is_declined_by_name(start, flag, name):
 
 
 def test_it_moves_blocks_beside_split_prefills_connector(start):
-    with start(PLAIN) as fleet:
+    with start([*PLAIN, "--release=0.36.0"]) as fleet:
         prompt, (engine,), (bridge,) = saved(fleet), fleet.engines.values(), fleet.bridges.values()
         engine.argv.append("--second-connector=NixlPullConnector")
         bridge.argv.append("--trust-engine-cache")
@@ -168,6 +169,19 @@ def test_it_moves_blocks_beside_split_prefills_connector(start):
         restart(fleet, engine)
         answer = ask(fleet.url, "engine-0", prompt)
         assert (answer.sources, answer.text) == (sources(store=LOADED), right(fleet, prompt))
+
+
+def test_an_engine_that_only_produces_is_told_which_role_to_take(start):
+    refusal = pytest.raises(RuntimeError, match='needs "kv_role": "kv_both"')
+    with refusal, start([*PLAIN, "--set=kv_transfer_config.kv_role=kv_producer"]):
+        pass
+
+
+@pytest.mark.parametrize("release", ["0.36.0", "0.37.0"], ids=["accepted", "declined"])
+def test_a_killed_engine_leaves_no_host_tier_for_a_purge_to_miss(start, release):
+    with start([*PLAIN, f"--release={release}"]) as fleet:
+        fleet.engines["engine-0"].kill()
+        assert not list(fleet.logs.glob("*.mmap*"))
 
 
 def test_an_engine_that_is_reset_moves_no_more_blocks(start):

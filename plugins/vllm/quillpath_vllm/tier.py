@@ -4,7 +4,9 @@ vLLM copies between its device and that tier, whatever the cache's layout. This 
 tier's rows, in the scheduler's process.
 """
 
+import contextlib
 import copy
+import glob
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -49,6 +51,10 @@ class QuillpathTier(OffloadingConnector):  # type: ignore[misc]
         self.config, self.cache_config = vllm_config, kv_cache_config
         self.settings = vllm_config.kv_transfer_config.kv_connector_extra_config
         check_settings(self.settings)
+        # In that role, vLLM may pre-empt a request whose last token is on its way. It then copies
+        # that request's last block to the host tier after another request has written to it.
+        if vllm_config.kv_transfer_config.kv_role == "kv_producer":
+            raise ValueError('QuillpathTier needs "kv_role": "kv_both", on a prefiller too')
         super().__init__(_for_vllm(vllm_config), role, kv_cache_config)
         self.maker, self.lookahead = maker_of(self), _lookahead(vllm_config)
         is_other_spec = self.settings.get("spec_name", SPEC) != SPEC
@@ -124,6 +130,8 @@ class QuillpathTier(OffloadingConnector):  # type: ignore[misc]
     # The scheduler.
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, Rank | str]) -> None:
+        if not self.has_other_tiers:
+            _unlink_rows(self.connector_scheduler)
         try:
             found: Description | str = self._join([metadata[it] for it in sorted(metadata)])
         except Untested as untested:
@@ -133,6 +141,8 @@ class QuillpathTier(OffloadingConnector):  # type: ignore[misc]
     def _join(self, told: list[Rank | str]) -> Description:
         decline_any({it: True for it in told if isinstance(it, str)})
         ranks, offloader = [it for it in told if isinstance(it, Rank)], self.connector_scheduler
+        # In 0.32, a MultiConnector hands each of its connectors what the first one's workers told.
+        decline_any({f"split prefill beside it on vLLM {vllm.__version__}": ranks != told})
         by_group = zip(*(it.spans for it in ranks), strict=True)
         spans = [merged(span for own in group for span in own) for group in by_group]
         block_tokens, pages = pages_of(offloader.config, spans)
@@ -222,6 +232,15 @@ KVConnectorFactory.register_connector(QuillpathTier.__name__, __name__, Quillpat
 def _lookahead(config: Any) -> int:
     """In 0.32, a drafter's hit gives up its last block instead."""
     return int(getattr(config, "num_hash_lookahead_tokens", 0))
+
+
+def _unlink_rows(offloader: Any) -> None:
+    """Every process has mapped their files. A killed engine would leave those for good, with blocks
+    that no purge could reach."""
+    with contextlib.suppress(AttributeError):
+        path = offloader.manager.primary_tier._mmap_region.mmap_path
+        for segment in glob.glob(glob.escape(path) + "*"):
+            Path(segment).unlink(missing_ok=True)
 
 
 def _for_vllm(config: Any) -> Any:
