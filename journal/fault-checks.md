@@ -526,3 +526,8 @@ engine or bridge failed, and an unstreamed request gets 0.2 s more for each toke
 
 `bench/faults/mutants` shows that the checks can fail. It breaks one mechanism at a time in a scratch copy of the sources: failover,
 verification, leases, the tenant in keys, and the deadline. They give 38, 97, 256, 158 and 34 breaches of the promise that each keeps. With `--check` it only sees that the changes still apply.
+
+## A chunk that left and came back
+
+One `--quick --large` run reported that a router had not credited a chunk which a store had held for a second. A new store had been given that chunk, and then drained. The old store logged the end of its move 64 ms before the router's sample, and the new one finished handing back 172 ms after it. The old store's own samples were 341 ms apart, and both showed the chunk.
+So it had most likely been away, and the router was right. The check now asks no credit of a store for blocks that a draining store held within a second. That excuses 49 of the record's 12,182 samples.

@@ -104,6 +104,11 @@ class Holding:
         near = self.blocks[bisect_left(self.asked, at - 1) : bisect_right(self.asked, at + 1)]
         return self.rows[0]["role"] == "worker" and any(a & ~b & wanted for a, b in pairwise(near))
 
+    def stored_near(self, at: float) -> int:
+        """What this node, if it is a store, was seen to hold within a second of `at`."""
+        near = self.blocks[bisect_left(self.asked, at - 1) : bisect_right(self.asked, at + 1)]
+        return reduce(or_, near, 0) if self.rows[0]["role"] == "store" else 0
+
     def held_throughout(self, start: float, end: float) -> int:
         first, last = bisect_right(self.asked, start) - 1, bisect_left(self.asked, end)
         first -= first >= 0 and self.rows[first]["answered"] > start
@@ -245,12 +250,16 @@ def check_given(
     over = [f for f in faults if f.effect in ABSENCES and f.nodes == [router] and f.end < asked]
     troubled = {node for f in faults if f.effect and f not in over for node in f.nodes}
     cells = record.setup.get("cells", {})
+    # A store that drains gives back what was moved to it, perhaps between two samples.
+    leavers = {node for f in faults if f.effect == "draining" for node in f.nodes} & set(holdings)
+    returning = reduce(or_, (holdings[node].stored_near(asked) for node in leavers), 0)
     for node, holding in holdings.items():
         if cells.get(node) != cells.get(router):
             if node in credited:
                 verdict.breach("staleness", f"{router} credited {node}, which is in another cell")
             continue
         held = holding.held_throughout(asked - CREDIT_DELAY, answered)
+        held &= ~(returning & holding.stored_near(asked))
         if held and not {node, router} & troubled and asked < holding.salt_retired:
             verdict.count("credit_due")
             verdict.count("credit_due_on_return", any(asked < fault.end + 1 for fault in over))
