@@ -310,12 +310,12 @@ Such a stream now waits until its deadline. Only the client vouches for a resump
 
 ### The next run, in 200 core-hours
 
-Keep the second fleet's layout, so that only the spread differs: 76 machines of 8 cores and 8 of 4, or 640 cores. The budget then lasts 1,125 s. On every host, with a release build:
+Keep the second fleet's layout, so that only the spread and [routers' own workers](own-workers.md) differ: 76 machines of 8 cores and 8 of 4, or 640 cores. The budget then lasts 1,125 s. On every host, with a release build:
 
 ```sh
 bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/amend \
   --routers 35 --worker-hosts 41 --store-hosts 8 --survey-s 3 --warm-up-speed 3.5 \
-  --load='--http2 --affinity --balance' --limit-s 1100 \
+  --load='--http2 --affinity --balance' --up=--router-arg=--sticky-conversations --limit-s 1100 \
   --steps 40000/180,40000/36/freeze+router+store,40000/180,40000/180
 ```
 
@@ -332,4 +332,4 @@ bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/
 - Add no steps. Every generator makes all of them first, and a slow one took 8 s for each million requests.
 - Keep no cores awake, and do not start again to be rid of a starved machine. Another takes its place.
 - Expect tokens' ages to be close. The sound generators had 0.2 to 0.3% old tokens, and each starved one added up to 0.4%.
-- If it fails in the same way, more runs will not help until a chat takes fewer packets.
+- Expect 35 to 40 packets a chat, and about 1,000 tokens copied from peers. Several thousand would mean that conversations are not staying with their routers.

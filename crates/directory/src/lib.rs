@@ -89,6 +89,12 @@ pub struct DirectoryArgs {
     /// With this many workers, routers divide the index between them, and relay workers' reports
     #[arg(long, value_name = "N", default_value_t = Self::default().partition_from_workers)]
     pub partition_from_workers: usize,
+    /// The balancer keeps each conversation on one router. In a large fleet, each router then
+    /// streams from its own share of the stand-ins, which saves packets
+    // It saves a third of the packets between nodes. It is off by default, since without such a
+    // balancer most turns are copied. Turn it on where packets are scarce: journal/own-workers.md.
+    #[arg(long)]
+    pub sticky_conversations: bool,
     /// Running routers' --listen addresses. The nodes of either router then find both
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = quillpath_node::args::host_and_port)]
     pub join: Vec<String>,
@@ -108,6 +114,7 @@ impl Default for DirectoryArgs {
         Self {
             index_memory_mib: (quillpath_node::host::memory_bytes() / 5).min(8 << 30) >> 20,
             partition_from_workers: 960,
+            sticky_conversations: false,
             join: Vec::new(),
             expect_model: Vec::new(),
         }
@@ -216,6 +223,7 @@ pub struct Directory {
     index: Arc<Index>,
     leases: Arc<Leases>,
     partition_from_workers: usize,
+    sticky_conversations: bool,
     followed: Followed,
     peers: Arc<Peers>,
     ledger: SharedLedger,
@@ -252,6 +260,7 @@ impl Directory {
             )),
             leases: Arc::default(),
             partition_from_workers: args.partition_from_workers,
+            sticky_conversations: args.sticky_conversations,
             followed: Followed::default(),
             peers: Arc::default(),
             ledger: SharedLedger::default(),
@@ -357,6 +366,12 @@ impl Directory {
 
     pub fn leases(&self) -> &Leases {
         &self.leases
+    }
+
+    /// The workers to prefer for streams: those whose relay this router is, if conversations stay here.
+    pub fn own_workers(&self) -> Vec<Slot> {
+        let share = || self.trunks.paths.lock().share_of(self.incarnation);
+        self.sticky_conversations.then(share).unwrap_or_default()
     }
 
     pub fn member(&self, slot: Slot) -> Option<Member> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::claim::PRICE_S;
 use super::endpoints::{Endpoint, Unacknowledged};
-use super::score::{JOINING_S, decoding_s, level_engines, reading_s, starved_copy_s};
+use super::score::{JOINING_S, OWN_WORKER_S, decoding_s, level_engines, reading_s, starved_copy_s};
 use super::sessions::Part;
 use super::sides::Scope;
 use super::survey::Survey;
@@ -31,6 +31,9 @@ const SAMPLES: [usize; 2] = [4, 96];
 /// An accepted answer that has waited for so long takes the memory of running ones, if it has to. The
 /// rest of its time is for the others that do the same.
 const DISPLACING_AFTER: Duration = Duration::from_secs(3);
+
+/// The batches of a shorter stream take fewer packets than a copy of its prompt would.
+const LONG_STREAM_TOKENS: usize = 50;
 
 /// Why a request is not placed now.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,6 +67,8 @@ pub struct Search<'a> {
     pub is_choosy: bool,
     /// Only a stream is accepted before its end.
     pub is_streamed: bool,
+    /// The tokens that its answer may have, or none if its client is resuming it.
+    pub new_tokens: usize,
     /// It has not looked before.
     pub is_first: bool,
     /// It has a worker, and only looks for a better one.
@@ -112,6 +117,12 @@ impl Search<'_> {
         !self.is_placed && self.standing.priority >= Priority::Interactive
     }
 
+    /// Only long streams send many packets, and one that has had a setback takes the quickest worker.
+    fn may_prefer(&self) -> bool {
+        let is_long = self.is_streamed && self.new_tokens >= LONG_STREAM_TOKENS;
+        is_long && self.is_new() && self.failed.is_empty()
+    }
+
     fn may_displace(&self) -> bool {
         self.standing.priority == Priority::Accepted && self.waited >= DISPLACING_AFTER
     }
@@ -147,6 +158,8 @@ struct Choice<'a> {
     survey: Survey,
     search: Search<'a>,
     slots: Arc<Vec<Slot>>,
+    /// The router's own workers, if this request should prefer them.
+    own: Option<Arc<[Slot]>>,
     rng: fastrand::Rng,
     /// This router's own, which its worker may not have reported yet.
     claim: Option<(Slot, Claim)>,
@@ -159,9 +172,10 @@ struct Choice<'a> {
 
 impl Pool {
     fn begin_choice<'a>(&'a self, query: &'a Query<'a>, search: Search<'a>) -> Choice<'a> {
-        let (mut rng, slots, claim, usual_slip) = {
-            let Common { slots, rng, claim, retries, .. } = &mut *self.common.lock();
-            (rng.fork(), Arc::clone(slots), claim.get(query.now), retries.usual_slip)
+        let (mut rng, slots, own, claim, usual_slip) = {
+            let Common { slots, own, rng, claim, retries, .. } = &mut *self.common.lock();
+            let own = (!own.is_empty() && search.may_prefer()).then(|| Arc::clone(own));
+            (rng.fork(), Arc::clone(slots), own, claim.get(query.now), retries.usual_slip)
         };
         let slots = search.scope.map_or(slots, |it| it.side.slots.clone());
         let mut survey = self.survey(query, &search, rng.u64(..));
@@ -171,7 +185,19 @@ impl Pool {
             });
         }
         let (pool, awaited_blocks, part) = (self, 0, None);
-        Choice { pool, query, survey, search, slots, rng, claim, awaited_blocks, usual_slip, part }
+        Choice {
+            pool,
+            query,
+            survey,
+            search,
+            slots,
+            own,
+            rng,
+            claim,
+            awaited_blocks,
+            usual_slip,
+            part,
+        }
     }
 
     /// The workers that a search would begin with.
@@ -215,6 +241,8 @@ impl Pool {
         if keeps_order {
             choice.search.offered_s = ticket.offered_s();
         }
+        // A copy that is not needed must not add to a shortage.
+        choice.own.take_if(|_| keeps_order || network.is_limited);
         let best = choice.best(ticket, &network, &is_wanted)?;
         choice.check_guess(best.tokens.fast, compute_s)?;
         if network.lacks_seat && choice.search.is_new() {
@@ -336,6 +364,9 @@ impl Choice<'_> {
                 )
             };
             it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
+            if self.is_preferred(it) {
+                it.score -= OWN_WORKER_S;
+            }
         }
         let best = |is_suspect| {
             let is_late = |it: &Candidate| it.estimate.wait() > search.left_s(&it.estimate);
@@ -352,6 +383,13 @@ impl Choice<'_> {
         }
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
         best.copied().find(|it| search.takes(it)).ok_or(Obstacle::Workers { excess_s })
+    }
+
+    /// No request is held for the sake of the router's own workers.
+    fn is_preferred(&self, candidate: &Candidate) -> bool {
+        self.own.as_ref().is_some_and(|own| own.binary_search(&candidate.slot).is_ok())
+            && self.search.takes(candidate)
+            && !self.is_guess(candidate.tokens.fast)
     }
 
     /// A hit is a fact, but a miss is one only if the lookup could see the fleet. A conversation that
@@ -437,11 +475,15 @@ impl Choice<'_> {
         self.slots.len() <= SAMPLES[1]
     }
 
-    /// The holders, the producers, and the least busy of a sample of the rest.
+    /// The holders, the producers, and the least busy of samples of the rest and of the router's own.
     fn candidates(&mut self) -> Vec<Candidate> {
         let own = self.survey.holders.first().map_or(0, |&(_, held)| held.min(self.survey.peer_to));
         let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS;
-        let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
+        let count = SAMPLES[usize::from(is_thorough)];
+        let sample = shortlist(self.sample().take(count));
+        let start = self.own.as_ref().map(|it| self.rng.usize(..it.len()));
+        let preferred = self.own.iter().zip(start).flat_map(|(it, at)| self.run_of(it, at));
+        let sample = sample.chain(shortlist(preferred.take(count)));
         let mut workers = self.survey.holders.clone();
         for other in self.survey.producers.iter().map(|producer| (producer.slot, 0)).chain(sample) {
             if workers.iter().all(|&(slot, _)| slot != other.0) {
@@ -470,12 +512,15 @@ impl Choice<'_> {
     /// Every worker from a random one on, as if it held none of the prompt.
     fn sample(&mut self) -> impl Iterator<Item = Candidate> {
         let start = self.rng.usize(..self.slots.len().max(1));
-        let this = &*self;
-        let (first, last) = this.slots.split_at(start);
-        let (tenant, standing, mut tokens) = (this.query.tenant.tag(), this.search.standing, None);
+        self.run_of(&self.slots, start)
+    }
+
+    fn run_of(&self, slots: &[Slot], start: usize) -> impl Iterator<Item = Candidate> {
+        let (first, last) = slots.split_at(start);
+        let (tenant, standing, mut tokens) = (self.query.tenant.tag(), self.search.standing, None);
         last.iter().chain(first).filter_map(move |&slot| {
-            this.candidate(slot, 0, |load| {
-                let new = || this.survey.tokens(this.query, 0, load);
+            self.candidate(slot, 0, |load| {
+                let new = || self.survey.tokens(self.query, 0, load);
                 Demand { tenant, standing, tokens: *tokens.get_or_insert_with(new) }
             })
         })

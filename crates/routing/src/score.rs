@@ -26,6 +26,9 @@ pub(super) const MOVING: f32 = 2.4;
 /// What a job is credited for joining a queued one that begins with the same new block, as its
 /// session's last turn does. Elsewhere it would compute that turn again, just when compute is short.
 pub(super) const JOINING_S: f32 = 3.0;
+/// What a stream is credited on one of the router's own workers. It pays for one copy of 37,000
+/// tokens, since most conversations begin with a prefix that another router has placed.
+pub(super) const OWN_WORKER_S: f32 = 0.6;
 /// A prompt with no more than this to compute runs beside a long one for only a few of an engine's steps.
 const SLIGHT_TOKENS: u32 = 8192;
 /// An agent's answer has about so many tokens. Clients' own limits are far higher, and say nothing.

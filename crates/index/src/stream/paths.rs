@@ -241,6 +241,13 @@ impl Paths {
         self.paths.len() - self.direct
     }
 
+    /// The workers for which that router has been chosen as the relay.
+    pub fn share_of(&self, relay: Incarnation) -> Vec<Slot> {
+        let trunk = self.trunks.iter().find(|it| it.1.relay == relay).map(|it| *it.0);
+        let own = self.paths.values().filter(|path| trunk.is_some() && path.trunk == trunk);
+        own.map(|path| path.link.slot).collect()
+    }
+
     /// By rendezvous hashing, so a router that comes or goes moves only its own share.
     fn best(&self, node: Incarnation) -> Option<TrunkId> {
         let heard =

@@ -145,12 +145,12 @@ async fn keep_watch(shared: Arc<Shared>, held: Gauge) {
         shared.stalls.tick(clock::now());
         shared.workers.give_up_absent(clock::now());
         shared.workers.run_errands(shared.directory.leases());
-        shared
-            .workers
-            .models
-            .all()
-            .iter()
-            .for_each(|it| it.newcomers.review(clock::now(), &it.pool));
+        for model in shared.workers.models.all() {
+            model.newcomers.review(clock::now(), &model.pool);
+            if !model.spec.is_engine() {
+                model.pool.prefer(shared.directory.own_workers());
+            }
+        }
         held.set(shared.held() as i64);
     }
 }

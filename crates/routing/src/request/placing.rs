@@ -118,6 +118,7 @@ impl Request {
             is_shedding: false,
             is_choosy: self.refusals < CHOOSY_REFUSALS,
             is_streamed: self.demands.is_streamed,
+            new_tokens: if self.is_resumed { 0 } else { self.demands.output.len() },
             is_first: self.ticket.is_none(),
             is_placed: self.attempts.lead.is_some(),
             lender: self.attempts.lead.as_ref().filter(|it| !it.is_doubted).map(|it| it.slot),

@@ -7,6 +7,7 @@ mod driver;
 mod engine;
 mod hedging;
 mod order;
+mod own;
 mod request;
 mod starved;
 mod waits;
