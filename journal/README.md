@@ -79,6 +79,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [passing-load](passing-load.md) | How does a slow router get less? It tells its balancer a weight |
 | [taps](taps.md) | Must a stream's task run for each batch? No, the link's reader writes its middle |
 | [report-rounds](report-rounds.md) | What else wakes a router? Reports and lookups, which now come in rounds. Also why no lookup can be skipped |
+| [own-workers](own-workers.md) | How does a chat take fewer packets? Each router streams from its own workers, if conversations stay with it |
 | [body-passes](body-passes.md) | How near is a body to one read and one hash? Each pass, and what became of it |
 | [builds](builds.md) | How is a release built? With thin link-time optimisation, and optionally a profile |
 | [router-resources](router-resources.md) | What else runs out? Connections and memory, which are now shared out by tenant |
@@ -198,6 +199,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [tests-after-0.2.0](tests-after-0.2.0.md) | What did independent tests of 0.2.0 and its fixes find? Every group of fixes had regressions |
 | [tests-after-c50942ea](tests-after-c50942ea.md) | What did the redesigns break? Mostly what they newly allowed, where a few real cases had stood for all |
 | [tests-after-a2ddcd25](tests-after-a2ddcd25.md) | What did the work on links, speed and overload break? No answer, but several refusals and hits |
+| Tests of [operating](tests-of-operating.md), [people](tests-of-people.md), [the host tier](tests-of-host-tier.md) and [faults](tests-of-faults.md) | What did the features for operators, and the work on recovery, break? A leak, two ways to a wrong answer and two false successes, all fixed |
 | [weakened-checks](weakened-checks.md) | What became of the tests that had been eased? Each is strict again, and one hid a bug |
 | [documents](documents.md) | Where did the documents of 0.2.0 disagree, or promise less than before? How each place was settled, and the bugs that stood as limits |
 | [set-aside](set-aside.md) | Which work after 0.2.0 was taken out again, and where is it? |

@@ -75,5 +75,5 @@ None came back in 40 runs each on starved cores or with slow syncs, apart from t
 | Test | Likely cause | Change |
 |---|---|---|
 | An odd worker is named | `redefine` waited for all nodes, then for its own disk, and then looked again. A worker that joined just then had not yet confirmed, so the command exited with 1 | The look that ends the wait is the result. A unit test has that order |
-| Cells fill gradually | A router that hears no other cell for 2.5 s takes the fleet to be idle, and fills at once | The test starts the worker once the routers have heard the others. It no longer covers a start of all three together |
+| Cells fill gradually | A router that hears no other cell for 2.5 s takes the fleet to be idle, and fills at once | The test starts the worker once the routers have heard the others. Its second reader objected that this steps round a real bug, which now has the expected failure `unheard_fleet_fills_at_once` |
 | A load report's outage | The test took five steady seconds for the timed step, which a slow warm-up can show too | It waits for `load` to say that it has warmed up |
