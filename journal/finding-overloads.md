@@ -4,7 +4,7 @@ This goes on from [five attempts](bugs/shedding_outlasts_shortage.md) that had e
 
 ## The problem
 
-I copied the congested fault check into the simulator, with its traffic, hosts and three routers, and printed each router's line in every second. The branch `peak-trial-recovery` has that copy, and every trial below.
+I copied the congested fault check into the simulator, with its traffic, hosts and three routers, and printed each router's line in every second. The commit 9fce8ce1 has that copy, and every trial below.
 After a fivefold burst, a router held 1,400 requests for up to seven seconds **without finding an overload**. It served them all, so the fleet stayed full. There were three causes.
 
 | Cause | Now |

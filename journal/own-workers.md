@@ -11,7 +11,7 @@ So a router should prefer a share of the workers. A large fleet already has such
 ## Options, in the simulator
 
 These are 210 workers and 35 routers, with `long-answers` at the main job's rate for each worker, which is half of the ceiling. Each ran once for 10 s, with fast tiers that were not filled first, and with equal shares.
-A balancer hashes the conversation or the repository, in the warm-up too. A chat has 40 batches, so its packets for them are 80 times the busy links for each stream. The branch `full-trial-near-sim` has the code.
+A balancer hashes the conversation or the repository, in the warm-up too. A chat has 40 batches, so its packets for them are 80 times the busy links for each stream. The commit 6ef47ba6 has the code.
 
 | Affinity | A bonus for own workers | Streams on them | Packets for batches | Tokens copied | Extra wait p99 | Busiest router, over the mean |
 |---|---|--:|--:|--:|--:|--:|

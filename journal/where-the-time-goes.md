@@ -198,7 +198,7 @@ It is unexplained. [Two workers with one incarnation](bugs/workers_share_an_inca
 
 ## 7e2be591: weights end the refusals, and the tunnels bound the rest
 
-**40,000 a second were again not sustained.** This is a release build of 3c5f0767, with the changes of 4c64dea9 and fc29c03f, and a patch that changes routers' settings between steps. It is the branch `full-trial-settings`.
+**40,000 a second were again not sustained.** This is a release build of 3c5f0767, with the changes of 4c64dea9 and fc29c03f, and a patch that changes routers' settings between steps. It is the commit 7e2be591.
 Generators sat beside the routers, spoke HTTP/2 with affinity by conversation, and **followed weights.** The fast tiers were full. All 20.9 million answers were checked, and none was wrong.
 
 We started 78 machines of 8 cores and 8 of 4, and ran two fleets on them. The first had 36 routers, 40 workers' machines and 8 of stores, and left out two small ones.
