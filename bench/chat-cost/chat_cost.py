@@ -131,7 +131,7 @@ def main() -> None:
     add("--during", default="", help="a command for each timed span, with pids in $ROUTERS")
     args = parser.parse_args()
     args.rate = args.rate or round(CHATS_PER_WORKER * args.workers)
-    builds = {**dict(it.split("=", 1) for it in args.beside), "this": cluster.binary()}
+    builds = {**dict(it.split("=", 1) for it in args.beside), "this": os.environ.get("PROGRAM") or cluster.binary()}
     runs = {(case, name): list[Row]() for case in args.only for name in builds}
     with ExitStack() as stack:
         os.environ["TOKIO_WORKER_THREADS"] = str(args.threads)
