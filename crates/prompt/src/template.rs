@@ -177,9 +177,10 @@ impl Template {
         let check = &self.abilities.check;
         let bounds = Bounds { expected_bytes: 0, ..bounds };
         let given = std::mem::take(&mut sight.variables);
-        let marked = self.render(&check.marked(chat), dialect, bounds, sight)?;
+        let (marked, marks) = check.marked(chat);
+        let marked = self.render(&marked, dialect, bounds, sight)?;
         sight.variables = given;
-        marked.map(|marked| check.verify(chat, &marked.whole())).transpose()
+        marked.map(|marked| check.verify(chat, marks, &marked.whole())).transpose()
     }
 
     fn run(&self, variables: Record, bounds: Bounds, sight: &mut Sight) -> Result<Rope, Error> {

@@ -6,6 +6,8 @@
 use std::collections::HashSet;
 use std::fmt::Arguments;
 
+use memchr::memmem;
+
 use crate::BadRequest;
 use crate::chat::{Chat, Message, Part, Tool};
 use crate::dialect::{chosen_tool, name_of};
@@ -22,9 +24,16 @@ pub fn mark(number: usize) -> String {
     format!("{MARK}{number}{MARK}")
 }
 
+/// The parts around each [`MARK`]. The standard library's split is many times slower on long texts.
+fn between_marks(text: &str) -> impl Iterator<Item = &str> {
+    let mut start = 0;
+    let ends = memmem::find_iter(text.as_bytes(), MARK).chain([text.len()]);
+    ends.map(move |end| &text[std::mem::replace(&mut start, end + MARK.len())..end])
+}
+
 /// The numbers of the marks that a template has printed.
 pub fn marks_in(rendered: &str) -> HashSet<usize> {
-    rendered.split(MARK).flat_map(str::parse).collect()
+    between_marks(rendered).flat_map(str::parse).collect()
 }
 
 /// Whether a prompt makes its model think.
@@ -38,7 +47,8 @@ pub fn marked_text(text: &str, is_all_text: bool, mut mark: impl FnMut(&str) -> 
     let mut mark =
         |part: &str| if part.trim().is_empty() { part.into() } else { mark(part.trim()) };
     let [opening, closing] = THOUGHT;
-    match text.rsplit_once(closing).filter(|_| is_all_text) {
+    let cut = is_all_text.then(|| memmem::rfind(text.as_bytes(), closing.as_bytes())).flatten();
+    match cut.map(|at| (&text[..at], &text[at + closing.len()..])) {
         None => mark(text),
         Some((before, after)) => match before.split_once(opening) {
             None => mark(before) + closing + &mark(after),
@@ -51,7 +61,7 @@ pub fn marked_text(text: &str, is_all_text: bool, mut mark: impl FnMut(&str) -> 
 /// may tell the template to leave the tools out.
 pub fn marked_instructions(text: &str, mark: impl FnMut(&str) -> String) -> String {
     let kept = &text[..text.floor_char_boundary(KEPT_BYTES)];
-    marked_text(text, false, mark) + &kept.replace(MARK, "")
+    between_marks(kept).fold(marked_text(text, false, mark), |all, part| all + part)
 }
 
 /// Reasoning is not checked, since models expect that of earlier turns to be dropped.
@@ -65,20 +75,22 @@ pub(crate) struct Check {
 
 impl Check {
     /// The same chat with a numbered mark in place of each piece, which shows wherever it is printed.
-    pub fn marked(&self, chat: &Chat) -> Chat {
-        self.mark_pieces(chat, |_, _| {})
+    /// Also gives how many there are.
+    pub fn marked(&self, chat: &Chat) -> (Chat, usize) {
+        let mut marks = 0;
+        (self.mark_pieces(chat, |_, _| marks += 1), marks)
     }
 
     /// Names the first piece of `chat` whose mark is not in the rendering of [`Self::marked`].
-    pub fn verify(&self, chat: &Chat, rendered: &[u8]) -> Result<(), BadRequest> {
-        let (shown, mut missing) = (marks_in(utf8(rendered)), None);
+    pub fn verify(&self, chat: &Chat, marks: usize, rendered: &[u8]) -> Result<(), BadRequest> {
+        let (shown, mut name) = (marks_in(utf8(rendered)), String::new());
+        let Some(missing) = (0..marks).find(|it| !shown.contains(it)) else { return Ok(()) };
         self.mark_pieces(chat, |number, piece| {
-            if missing.is_none() && !shown.contains(&number) {
-                let message = format_args!("the model's chat template leaves out {piece}");
-                missing = Some(BadRequest::new(message));
+            if number == missing {
+                name = piece.to_string();
             }
         });
-        missing.map_or(Ok(()), Err)
+        Err(BadRequest::new(format_args!("the model's chat template leaves out {name}")))
     }
 
     /// `note` is given the number of each mark, and what it stands for.
@@ -117,5 +129,19 @@ impl Check {
             tool.set_description(|_| add(format_args!("the tools")).into());
         }
         marked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_text_is_split_at_marks_as_the_standard_library_does(text in "(qpmark|qp|mark|7|é){0,12}") {
+            prop_assert!(between_marks(&text).eq(text.split(MARK)));
+        }
     }
 }
