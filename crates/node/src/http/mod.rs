@@ -247,7 +247,7 @@ impl<H: Handler> Server<H> {
         tls: TlsAcceptor,
         connection: &Arc<Connection>,
     ) {
-        let socket = Socket::new(socket, connection, self.limits.write_time);
+        let socket = Socket::new(socket, connection, self.limits.write_time).reading_ahead();
         let ending = socket.ending();
         if let Some(session) = self.opening(tls.accept(socket), connection).await {
             let is_http2 = session.get_ref().1.alpn_protocol() == Some(b"h2");

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use socket2::{SockRef, TcpKeepalive};
@@ -26,6 +27,8 @@ const BRIEF: Duration = Duration::from_millis(100);
 const KEEPALIVE: Duration = Duration::from_secs(5);
 /// A write of no more than this is tried at once.
 const SHORT_BYTES: usize = 8192;
+/// About one record of TLS.
+const AHEAD_BYTES: usize = 16 << 10;
 
 /// How a client ends its connection. hyper sees neither while it waits for a response.
 #[derive(Clone)]
@@ -73,6 +76,8 @@ pub(super) struct Socket {
     write_time: Duration,
     /// While a write waits, the end of that wait.
     stall: Option<BoxFuture<'static, ()>>,
+    /// If it [reads ahead](Self::reading_ahead), the bytes that nobody has taken yet.
+    ahead: Option<Bytes>,
 }
 
 /// Waits out a client's time to read, the last part afresh. A router that wakes from a pause has
@@ -93,7 +98,13 @@ impl Socket {
             read_at: None,
             write_time,
             stall: None,
+            ahead: None,
         }
+    }
+
+    /// For TLS, which asks for only 4 KiB at a time. It holds no buffer while it has no bytes.
+    pub fn reading_ahead(self) -> Self {
+        Self { ahead: Some(Bytes::new()), ..self }
     }
 
     pub fn ending(&self) -> Ending {
@@ -104,6 +115,31 @@ impl Socket {
     fn descriptor(&self) -> BorrowedFd<'_> {
         // SAFETY: it stays open for as long as `tcp` is held.
         unsafe { BorrowedFd::borrow_raw(self.descriptor) }
+    }
+
+    fn read(&mut self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { tcp, connection, read_at, .. } = self;
+        let read = || {
+            // Before the read, which may let more bytes in.
+            let began = Instant::now();
+            let unread = read_at.is_none_or(|it| began - it > BRIEF).then(|| unread_for(tcp));
+            let bytes = tcp.try_read_buf(buffer)?;
+            connection.note_read(began, bytes, unread.unwrap_or_default());
+            *read_at = Some(began);
+            Ok(bytes)
+        };
+        let is_ready = || {
+            ready!(tcp.poll_read_ready(cx))?;
+            connection.poll_turn(cx).map(Ok)
+        };
+        attempt(is_ready, read).map_ok(drop)
+    }
+
+    #[inline(never)]
+    fn read_ahead(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+        let mut scratch = [MaybeUninit::uninit(); AHEAD_BYTES];
+        let mut scratch = ReadBuf::uninit(&mut scratch);
+        self.read(cx, &mut scratch).map_ok(|()| Bytes::copy_from_slice(scratch.filled()))
     }
 
     fn write(
@@ -141,21 +177,14 @@ impl AsyncRead for Socket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { tcp, connection, read_at, .. } = self.get_mut();
-        let read = || {
-            // Before the read, which may let more bytes in.
-            let began = Instant::now();
-            let unread = read_at.is_none_or(|it| began - it > BRIEF).then(|| unread_for(tcp));
-            let bytes = tcp.try_read_buf(buffer)?;
-            connection.note_read(began, bytes, unread.unwrap_or_default());
-            *read_at = Some(began);
-            Ok(bytes)
-        };
-        let is_ready = || {
-            ready!(tcp.poll_read_ready(cx))?;
-            connection.poll_turn(cx).map(Ok)
-        };
-        attempt(is_ready, read).map_ok(drop)
+        let this = self.get_mut();
+        if this.ahead.as_ref().is_some_and(Bytes::is_empty) {
+            this.ahead = Some(ready!(this.read_ahead(cx))?);
+        }
+        let Some(ahead) = &mut this.ahead else { return this.read(cx, buffer) };
+        // The last part takes the allocation with it.
+        buffer.put_slice(&ahead.split_to(ahead.len().min(buffer.remaining())));
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -182,7 +211,10 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.get_mut().write(cx, |tcp| tcp.try_write_vectored(slices))
+        match slices {
+            [only] => self.poll_write(cx, only),
+            _ => self.get_mut().write(cx, |tcp| tcp.try_write_vectored(slices)),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
