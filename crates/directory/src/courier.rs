@@ -62,7 +62,7 @@ impl Courier {
 fn run(courier: &Weak<Courier>, watcher: &dyn Watcher, pace: &Pace) {
     let mut taken = Bag::default();
     while let Some(courier) = courier.upgrade() {
-        pace.nap();
+        pace.loads_nap();
         let mut bag = courier.bag.lock();
         courier.filled.wait_while_for(&mut bag, |bag| bag.is_empty(), Duration::from_secs(1));
         std::mem::swap(&mut *bag, &mut taken);

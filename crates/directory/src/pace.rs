@@ -5,6 +5,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
+
 /// Urgent reports wait out two naps, so they are no longer than this.
 const LONGEST_NAP: Duration = Duration::from_millis(3);
 /// The nap grows by this for every 240 nodes.
@@ -43,18 +51,23 @@ impl Pace {
         self.nap_for(1);
     }
 
+    pub fn loads_nap(&self) {
+        self.nap_for(knob!("X_LOADS", 1) as u32);
+    }
+
     /// For one that writes the index. Events have already waited far longer for their report.
     pub fn long_nap(&self) {
-        self.nap_for(4);
+        self.nap_for(knob!("X_LONG", 4) as u32);
     }
 
     fn nap_for(&self, periods: u32) {
-        let period = *self.0.lock() * periods;
+        let usual = *self.0.lock();
+        let period = usual.max(Duration::from_micros(knob!("X_NAP", 0))) * periods;
         std::thread::sleep(period.saturating_sub(LAST_ROUND.get().elapsed()));
         let now = Instant::now();
         LAST_ROUND.set(now);
         let next = NEXT_OFFER.get().max(Some(now + SHORTEST_TURN));
-        NEXT_OFFER.set(next.filter(|_| !period.is_zero()));
+        NEXT_OFFER.set(next.filter(|_| !usual.is_zero()));
     }
 }
 

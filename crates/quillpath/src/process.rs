@@ -7,6 +7,14 @@ use anyhow::{Context, ensure};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use tokio::runtime::Builder;
 
+
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
 /// Holds the pid of the `up` that started this node, or of the node that started this watcher. It is
 /// not a flag, since a node that is started again from its `argv` has another parent.
 pub const LAUNCHER_VARIABLE: &str = "QUILLPATH_LAUNCHER_PID";
@@ -71,13 +79,12 @@ pub fn without_huge_pages(main: impl Future<Output = anyhow::Result<()>>) -> any
 /// happens only while it is in use, so a router would keep what its last burst took.
 fn tend_memory() {
     const LOOKS_A_SECOND: u32 = 4;
-    const MANY_BATCHES_A_SECOND: usize = 8_000;
     for look in (0..LOOKS_A_SECOND).cycle() {
         std::thread::sleep(Duration::from_secs(1) / LOOKS_A_SECOND);
         // The API sets this while requests hold over half of their memory.
         let is_scarce = mimalloc::option_get(mimalloc::sys::mi_option_purge_delay) == 0;
         let batches = quillpath_node::cores::take_batches() * LOOKS_A_SECOND as usize;
-        let is_crowded = batches >= MANY_BATCHES_A_SECOND && !is_scarce;
+        let is_crowded = batches as u64 >= knob!("X_MANY", 8000) && !is_scarce;
         allow_huge_pages(is_crowded);
         if look == 0 && !is_crowded {
             mimalloc::collect(true);
@@ -90,7 +97,7 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
     thread_local!(static TIDIED: Cell<Instant> = Cell::new(Instant::now()));
     // Only a thread itself can give up its empty pages.
     let tidy = || {
-        if TIDIED.get().elapsed() >= Duration::from_millis(100) {
+        if TIDIED.get().elapsed() >= Duration::from_millis(knob!("X_TIDY", 100)) {
             mimalloc::collect(false);
             TIDIED.set(Instant::now());
         }

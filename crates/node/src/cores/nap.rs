@@ -7,6 +7,14 @@
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
+
+macro_rules! knob {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
 const BEAT: Duration = Duration::from_millis(2);
 /// With fewer batches in a beat, it would often wake for nothing.
 const FEWEST_BATCHES: u32 = 4;
@@ -35,8 +43,9 @@ impl Rhythm {
             let is_crowded = BEAT * self.batches >= passed * FEWEST_BATCHES;
             *self = Self { is_crowded, ..Self::new(now) };
         }
-        let into_beat = (now - self.since).as_nanos() % BEAT.as_nanos();
-        self.is_crowded.then(|| BEAT - Duration::from_nanos(into_beat as u64))
+        let beat = Duration::from_millis(knob!("X_BEAT", 2));
+        let into_beat = (now - self.since).as_nanos() % beat.as_nanos();
+        self.is_crowded.then(|| beat - Duration::from_nanos(into_beat as u64))
     }
 }
 
