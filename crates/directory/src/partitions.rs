@@ -13,7 +13,7 @@ use quillpath_index::stream::Scopes;
 use super::Directory;
 use super::peers::ENGINE_LEASE_LEFT;
 use quillpath_node::clock;
-use quillpath_node::link::{Receiver, Sender};
+use quillpath_node::link::{Receiver, Sender, at_once};
 
 #[derive(Default)]
 pub struct Followed {
@@ -115,11 +115,12 @@ impl Directory {
     }
 
     pub(super) async fn answer_questions(
-        &self,
+        self: Arc<Self>,
         (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
     ) {
         while let Some(ToRouter::Question(question)) = receiver.recv().await {
-            _ = sender.send(&FromRouter::Answer(self.answer(&question)));
+            let answer = FromRouter::Answer(self.answer(&question));
+            _ = at_once(|| sender.send(&answer));
         }
     }
 
