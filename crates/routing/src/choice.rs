@@ -32,6 +32,10 @@ const SAMPLES: [usize; 2] = [4, 96];
 /// rest of its time is for the others that do the same.
 const DISPLACING_AFTER: Duration = Duration::from_secs(3);
 
+fn knob(name: &str) -> f32 { std::env::var(name).map_or(0.0, |it| it.parse().unwrap()) }
+static FAR_S: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("FAR_S"));
+static PLAIN: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("PLAIN"));
+
 /// Why a request is not placed now.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Obstacle {
@@ -147,6 +151,7 @@ struct Choice<'a> {
     survey: Survey,
     search: Search<'a>,
     slots: Arc<Vec<Slot>>,
+    near: Arc<[Slot]>,
     rng: fastrand::Rng,
     /// This router's own, which its worker may not have reported yet.
     claim: Option<(Slot, Claim)>,
@@ -159,9 +164,9 @@ struct Choice<'a> {
 
 impl Pool {
     fn begin_choice<'a>(&'a self, query: &'a Query<'a>, search: Search<'a>) -> Choice<'a> {
-        let (mut rng, slots, claim, usual_slip) = {
-            let Common { slots, rng, claim, retries, .. } = &mut *self.common.lock();
-            (rng.fork(), Arc::clone(slots), claim.get(query.now), retries.usual_slip)
+        let (mut rng, slots, near, claim, usual_slip) = {
+            let Common { slots, near, rng, claim, retries, .. } = &mut *self.common.lock();
+            (rng.fork(), Arc::clone(slots), Arc::clone(near), claim.get(query.now), retries.usual_slip)
         };
         let slots = search.scope.map_or(slots, |it| it.side.slots.clone());
         let mut survey = self.survey(query, &search, rng.u64(..));
@@ -171,7 +176,7 @@ impl Pool {
             });
         }
         let (pool, awaited_blocks, part) = (self, 0, None);
-        Choice { pool, query, survey, search, slots, rng, claim, awaited_blocks, usual_slip, part }
+        Choice { pool, query, survey, search, slots, near, rng, claim, awaited_blocks, usual_slip, part }
     }
 
     /// The workers that a search would begin with.
@@ -337,6 +342,13 @@ impl Choice<'_> {
             };
             it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
         }
+        let is_near = |it: &Candidate| self.near.binary_search(&it.slot).is_ok();
+        let least = candidates.iter().min_by(|a, b| a.order(b)).map_or(0, |it| it.tokens.fast);
+        for it in &mut candidates {
+            if is_near(it) && (it.tokens.fast as f32 + *PLAIN >= least as f32) && search.takes(it) {
+                it.score -= *FAR_S;
+            }
+        }
         let best = |is_suspect| {
             let is_late = |it: &Candidate| it.estimate.wait() > search.left_s(&it.estimate);
             let alike = candidates.iter().filter(|it| it.is_suspect == is_suspect);
@@ -441,7 +453,11 @@ impl Choice<'_> {
     fn candidates(&mut self) -> Vec<Candidate> {
         let own = self.survey.holders.first().map_or(0, |&(_, held)| held.min(self.survey.peer_to));
         let is_thorough = self.query.tokens as u32 - own * BLOCK_TOKENS as u32 >= SHORT_TOKENS;
-        let sample = shortlist(self.sample().take(SAMPLES[usize::from(is_thorough)]));
+        let count = SAMPLES[usize::from(is_thorough)];
+        let sample = shortlist(self.sample().take(count));
+        let near = self.near.clone();
+        let start = if near.is_empty() { 0 } else { self.rng.usize(..near.len()) };
+        let sample = sample.chain(shortlist(self.sample_of(&near, start).take(count)));
         let mut workers = self.survey.holders.clone();
         for other in self.survey.producers.iter().map(|producer| (producer.slot, 0)).chain(sample) {
             if workers.iter().all(|&(slot, _)| slot != other.0) {
@@ -470,8 +486,12 @@ impl Choice<'_> {
     /// Every worker from a random one on, as if it held none of the prompt.
     fn sample(&mut self) -> impl Iterator<Item = Candidate> {
         let start = self.rng.usize(..self.slots.len().max(1));
-        let this = &*self;
-        let (first, last) = this.slots.split_at(start);
+        self.sample_of(&self.slots, start)
+    }
+
+    fn sample_of(&self, slots: &[Slot], start: usize) -> impl Iterator<Item = Candidate> {
+        let this = self;
+        let (first, last) = slots.split_at(start);
         let (tenant, standing, mut tokens) = (this.query.tenant.tag(), this.search.standing, None);
         last.iter().chain(first).filter_map(move |&slot| {
             this.candidate(slot, 0, |load| {

@@ -157,6 +157,8 @@ pub struct Pool {
 struct Common {
     /// Copied on change, so that a decision can go on sampling the old list.
     slots: Arc<Vec<Slot>>,
+    /// The workers that this router prefers, in order of their slots.
+    near: Arc<[Slot]>,
     rng: fastrand::Rng,
     /// The whole fleet is not searched again before this.
     search_at: Time,
@@ -171,6 +173,7 @@ impl Pool {
         let (endpoints, in_flight, slots) = Default::default();
         let common = Mutex::new(Common {
             slots,
+            near: Arc::default(),
             rng: fastrand::Rng::with_seed(seed),
             search_at: Time::ZERO,
             memory: MemoryShortage::default(),
@@ -212,6 +215,13 @@ impl Pool {
         // Samples are runs of this list, and workers that join together tend to fail together.
         let at = rng.usize(..=slots.len());
         Arc::make_mut(slots).insert(at, slot);
+    }
+
+    /// Names this router's share of a large fleet. Streams that share a link also share its packets.
+    pub fn prefer(&self, workers: impl IntoIterator<Item = Slot>) {
+        let mut near = Vec::from_iter(workers);
+        near.sort_unstable();
+        self.common.lock().near = near.into();
     }
 
     pub fn leave(&self, slot: Slot) {

@@ -44,6 +44,8 @@ pub struct Setup {
     pub seed: u64,
 }
 
+fn owner(worker: usize) -> usize { static HASH: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::model::knob("HASH")); if *HASH == 0 { worker % 35 } else { (quillpath_load::mix(worker as u64, 77) % 35) as usize } }
+
 pub struct Cluster {
     pub(crate) setup: Setup,
     pub(crate) world: World,
@@ -199,6 +201,7 @@ impl Cluster {
     /// Has a random client send a request at `at`, and perhaps leave. Returns the request's number.
     pub(crate) fn send(&mut self, at: Time, request: Request, patience: Option<Duration>) -> usize {
         let (client, number) = (self.rng.usize(self.clients.clone()), self.sent);
+        let client = crate::model::router_of(&request).map_or(client, |it| self.clients.start + it % self.clients.len());
         (self.sent, self.open) = (self.sent + 1, self.open + 1);
         self.world.tell(at, client, Message::Send(number, request));
         patience.inspect(|&it| self.world.tell(at + it, client, Message::Abandon(number)));
@@ -224,7 +227,18 @@ impl Cluster {
     /// routers take part, since following so many long jobs would cost more than the run itself.
     pub fn warm_up(&mut self, requests: impl Iterator<Item = Request>) {
         let mut requests = requests.peekable();
-        self.change_requests(|requests| requests.pools_in_use = 1);
+        if requests.peek().is_some_and(|it| it.segments.len() == 1) {
+            self.change_requests(|requests| requests.pools_in_use = 1);
+        } else if std::env::var("FAR_S").is_ok() {
+            let (stations, workers, mut station) = (self.routers.len(), self.workers.clone(), 0);
+            self.change_requests(|requests| {
+                for (at, pool) in requests.pools.iter().enumerate() {
+                    let own = workers.clone().filter(|&it| owner(it) == at * stations + station);
+                    pool.prefer(own.map(|it| Slot(it as u32)));
+                }
+                station += 1;
+            });
+        }
         self.set_speed(WARM_UP_SPEED);
         while requests.peek().is_some() || self.open > 0 {
             let (now, room) = (self.world.now(), 2 * self.workers.len() - self.open);
@@ -254,6 +268,22 @@ impl Cluster {
         mut kill: Option<(Duration, usize)>,
     ) -> Vec<Outcome> {
         self.play_with(requests, |cluster, elapsed| {
+            if elapsed.as_millis() % 10_000 == 9_000 {
+                let (stations, mut station, mut all) = (cluster.routers.len(), 0, Vec::new());
+                cluster.change_requests(|it| {
+                    all.extend(it.streams().into_iter().map(|(pool, slot)| (pool * stations + station, slot.0 as usize)));
+                    station += 1;
+                });
+                let mut each = vec![0; cluster.workers.len()];
+                let mut routers = vec![0; 35];
+                all.iter().for_each(|it| { each[it.1] += 1; routers[it.0] += 1 });
+                each.sort();
+                let (streams, near) = (all.len() as f64, all.iter().filter(|it| owner(it.1) == it.0).count());
+                all.sort();
+                all.dedup();
+                let n = each.len();
+                println!("  at {elapsed:?}: links a stream {:.3} near {:.2} streams a worker p1 {} p50 {} p99 {} busiest router x{:.2}", all.len() as f64 / streams, near as f64 / streams, each[n / 100], each[n / 2], each[n * 99 / 100], *routers.iter().max().unwrap() as f64 * 35.0 / streams);
+            }
             if let Some((_, victims)) = kill.take_if(|(at, _)| *at <= elapsed) {
                 (0..victims).for_each(|id| _ = cluster.kill(id));
             }

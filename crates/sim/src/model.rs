@@ -98,8 +98,17 @@ pub struct Prompt {
     pub namespace: Namespace,
     pub keys: Vec<BlockKey>,
     pub tokens: usize,
+    pub router: Option<usize>,
     /// The words of the blocks that end in each segment. They are the same in every tenant.
     words: Vec<Range<u64>>,
+}
+
+pub fn knob(name: &str) -> usize { std::env::var(name).map_or(0, |it| it.parse().unwrap()) }
+pub static AFFINITY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("AFFINITY"));
+pub fn router_of(request: &Request) -> Option<usize> {
+    let opening = request.segments.iter().take(*AFFINITY).map(|it| it.id);
+    let key = opening.fold(quillpath_load::tenant_number(&request.tenant), mix);
+    (*AFFINITY > 0 && request.segments.len() > 1).then_some((mix(key, 1) % 35) as usize)
 }
 
 impl Prompt {
@@ -117,7 +126,7 @@ impl Prompt {
             words.push(own);
             context = mix(first, segment.tokens.into());
         }
-        Self { namespace, keys, tokens, words }
+        Self { namespace, keys, tokens, words, router: router_of(request) }
     }
 
     pub fn tokens_from(&self, block: usize) -> Vec<u32> {

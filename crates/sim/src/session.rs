@@ -70,7 +70,7 @@ impl<'a> Session<'a> {
             Some(trace) => trace.warm_up.clone(),
             None => {
                 for (first, cell) in (0..).zip(&mut cells) {
-                    let fillers = (first..workload.fillers()).step_by(count);
+                    let fillers = (first..if std::env::var("FILL").is_ok() { workload.fillers() } else { 1 }).step_by(count);
                     cell.warm_up(fillers.map(|index| workload.filler(index)));
                 }
                 workload.warm_up()

@@ -125,6 +125,10 @@ impl Requests {
         }
     }
 
+    pub fn streams(&self) -> Vec<(usize, Slot)> {
+        self.requests.values().filter_map(|it| Some((it.pool, it.jobs.first()?.2))).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty() && self.jobs.is_empty()
     }
@@ -151,6 +155,7 @@ impl Requests {
                 let demands = Demands { rank, share, extra_wait, output, is_streamed: true, needs };
                 let request = Request::new(arrived, demands);
                 let (client, pool) = (from, self.rng.usize(..self.pools_in_use));
+                let pool = prompt.router.map_or(pool, |it| it / self.routers.len());
                 let (jobs, attempts, wake) = Default::default();
                 self.requests.insert(
                     ask,
