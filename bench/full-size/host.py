@@ -54,6 +54,7 @@ class Host(contextlib.ExitStack):
         self.spans = self.enter_context(receiving())
         is_traced = self.me in cast.routers and args.traced_share > 0
         self.variables = os.environ | (self.spans.variables(args.traced_share) if is_traced else {})
+        self.variables["TRIAL_SETTINGS"] = str(self.dir / "settings")
         #: When this host finished its part in the present phase, if it has one.
         self.ended: float | None = None
         self.counted = Counter[str]()
@@ -70,6 +71,7 @@ class Host(contextlib.ExitStack):
         (self.dir / "tenants").write_text("".join(entries))
 
     def apply(self, settings: dict[str, str]) -> None:
+        (self.dir / "settings").write_text("".join(f"{n}={it}\n" for n, it in settings.items()))
         cast = self.cast
         hosts = {"nodes": cast.workers + cast.stores, "all": [*cast.playing]}
         is_awake = self.me in hosts.get(settings.get("awake", self.args.keep_awake), [])

@@ -301,7 +301,7 @@ impl<B: Backend> Service<B> {
             output,
             max_tokens: asked.max_tokens,
             is_streamed: asked.is_streamed,
-            batch: self.api.token_batch,
+            batch: quillpath_node::trial::BATCH.or(self.api.token_batch),
             is_resumed: head.last_event_id.is_some(),
             arrived: *arrived,
             in_socket: *in_socket,

@@ -18,5 +18,6 @@ pub mod share;
 pub mod shutdown;
 pub mod stamp;
 pub mod state;
+pub mod trial;
 pub mod uplink;
 pub mod weight;

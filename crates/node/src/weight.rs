@@ -51,7 +51,7 @@ impl Scales {
     /// Never none, since a balancer that reads weights from responses must go on getting some.
     fn percent(&self) -> u8 {
         let Some(others) = self.others else { return WHOLE };
-        let borne = EASY.max(others.saturating_mul(MARGIN));
+        let borne = crate::trial::EASY.or(EASY).max(others.saturating_mul(MARGIN));
         let share = borne.div_duration_f64(self.own).powf(POWER).min(1.0);
         (share * f64::from(WHOLE)).ceil().max(1.0) as u8
     }
@@ -69,6 +69,7 @@ pub fn compare(others: Vec<Duration>) -> Duration {
 }
 
 pub async fn follow_lateness() {
+    crate::trial::follow();
     let mut then = Instant::now();
     loop {
         sleep(PERIOD).await;

@@ -115,7 +115,7 @@ pub fn note_batch() -> Option<Seat<'static>> {
     if rounds.batches.fetch_add(1, Relaxed) % BATCHES_IN_A_MEASURE == BATCHES_IN_A_MEASURE - 1 {
         rounds.keep_measuring();
     }
-    (rounds.lateness() > BUSY).then_some(Seat { rounds, connection: 0 })
+    (rounds.lateness() > crate::trial::BUSY.or(BUSY)).then_some(Seat { rounds, connection: 0 })
 }
 
 /// How many have been counted since the last call.

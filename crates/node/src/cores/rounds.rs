@@ -61,7 +61,7 @@ impl Seat<'_> {
     /// Wakes the task in the next round. A thread that is busy first lets another `batch` come.
     pub fn wake_in_turn(self, waker: Waker, batch: Duration) {
         let woken = Woken { connection: self.connection, waker };
-        if !batch.is_zero() && self.rounds.lateness() > BUSY {
+        if !batch.is_zero() && self.rounds.lateness() > crate::trial::BUSY.or(BUSY) {
             let due = Instant::now() + batch + PAUSE;
             self.rounds.change(|it| it.later.push_back((due, woken)));
         } else {
