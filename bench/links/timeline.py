@@ -13,6 +13,8 @@ from gauges import busy_s
 # Scraping all would load the machine that is being measured.
 WATCHED = 2
 LEVELS = {
+    "linked": "streams",
+    "owned": "index_partitions",
     "relayed": "streams_relayed",
     "credited": "streams_credited",
     "open": "requests_in_flight",

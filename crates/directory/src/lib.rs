@@ -77,8 +77,8 @@ const CHORE_INTERVAL: Duration = Ownership::TICK;
 /// Nodes redial twice a second or more, so by now all that are alive have dialled.
 const SHORTEST_START: Duration = Duration::from_secs(1);
 /// With fewer workers, or for longer, snapshots do not wait for more nodes to join.
-const CROWD: usize = 120;
-const LONGEST_LINKING: Duration = Duration::from_secs(4);
+const CROWD: usize = 16;
+const LONGEST_LINKING: Duration = Duration::from_secs(12);
 /// Nodes that keep joining, or whose snapshots keep failing, do not hold a router back for ever.
 const LONGEST_START: Duration = Duration::from_secs(60);
 
@@ -234,8 +234,8 @@ pub struct Directory {
     stores_joined: AtomicUsize,
     trunks: Trunks,
     pace: Arc<Pace>,
-    /// A large fleet is still dialling this router. Snapshots would slow that fivefold, and it needs
-    /// the links before it can serve, but not the index. So it asks for none yet.
+    /// A fleet is still dialling this router. Snapshots would slow that fivefold, and until it has met
+    /// its peers they would be of every partition. So it asks for none yet.
     is_linking: AtomicBool,
     ready: AtomicBool,
 }

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Directory;
 use quillpath_node::clock;
-use quillpath_node::link::{Network, Sender};
+use quillpath_node::link::{Network, Sender, Urgency};
 
 /// Twice the holders that routing weighs, since it also looks up workers that it samples.
 const ROUTING_HOLDERS: u32 = 16;
@@ -106,7 +106,8 @@ impl Peers {
 
     async fn keep_link(self: Arc<Self>, network: Network, address: Arc<str>) {
         let ownership = self.ownership.wait();
-        if let Ok((sender, mut receiver)) = network.dial(&address).await {
+        if let Ok((sender, mut receiver)) = network.dial_patiently(&address, Urgency::Prompt).await
+        {
             let _ = sender.send(&ToRouter::Questions);
             let line = Arc::new(Mutex::new((sender.clone(), VecDeque::new())));
             self.lines.lock().insert(address.clone(), Some(line.clone()));

@@ -79,7 +79,7 @@ impl Session<'_> {
                     if self.courier.is_some() && now - passed >= PULSE {
                         passed = passed.max(now - receiver.silence(PULSE));
                     }
-                    let step = self.step(OwnLink { passed, missed: prober.missed() }, now);
+                    let step = self.step(OwnLink { slot, passed, missed: prober.missed() }, now);
                     is_resting = matches!(step, Step::Rest(_));
                     let probe = match step {
                         Step::Probe => FromRouter::Probe(now),
@@ -109,6 +109,11 @@ impl Session<'_> {
                 (Some(ToRouter::Report(report)), _) => {
                     if let ReportBody::Echo(sent) = report.body {
                         passed = passed.max(sent.min(clock::now()));
+                    }
+                    if matches!(report.body, ReportBody::Snapshot { last: true, .. })
+                        && self.directory.trunks.paths.lock().repaired(self.incarnation)
+                    {
+                        probes.reset_immediately();
                     }
                     self.queue(report).await
                 }

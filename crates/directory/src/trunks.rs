@@ -206,7 +206,7 @@ impl Directory {
         network: &Network,
         address: &str,
     ) -> Option<(TrunkId, Incarnation, (Sender<ToRouter>, Receiver<FromRouter>))> {
-        let (sender, mut receiver) = network.dial_with(address, Urgency::Trunk).await.ok()?;
+        let (sender, mut receiver) = network.dial_patiently(address, Urgency::Trunk).await.ok()?;
         let FromRouter::Relay(relay) = timeout(STALL_LIMIT, receiver.recv()).await.ok()?? else {
             return None;
         };

@@ -42,8 +42,10 @@ const LINK_LIFE: Duration = Duration::from_millis(4750);
 pub const PULSE: Duration = Duration::from_secs(3);
 
 /// What a router knows of a worker's own link.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct OwnLink {
+    /// It rests only on echoes that renew this slot's lease.
+    pub slot: Slot,
     /// It passed at this time, or later.
     pub passed: Time,
     /// The probes since the worker last sent anything.
@@ -61,10 +63,11 @@ struct Trunk {
 }
 
 struct Path {
-    slot: Slot,
     link: OwnLink,
     is_direct: bool,
     trunk: Option<TrunkId>,
+    /// A new trunk is taken to pass, so a worker that joins or changes its relay costs one probe.
+    chosen: Time,
     /// The newest reading that has come back on that trunk, and the newest that came as an echo.
     passed: Time,
     echoed: Time,
@@ -147,9 +150,10 @@ impl Paths {
     }
 
     pub fn join(&mut self, node: Incarnation, slot: Slot) {
-        let (link, trunk, passed, echoed) = Default::default();
+        let (trunk, chosen, passed, echoed) = Default::default();
+        let link = OwnLink { slot, passed, missed: 0 };
         self.leave(node);
-        self.paths.insert(node, Path { slot, link, is_direct: true, trunk, passed, echoed });
+        self.paths.insert(node, Path { link, is_direct: true, trunk, chosen, passed, echoed });
         self.direct += 1;
     }
 
@@ -163,7 +167,8 @@ impl Paths {
     /// A worker that misses direct probes gets no relay. It then hears nothing of this router,
     /// and so finds out that their link is dead.
     pub fn step(&mut self, node: Incarnation, link: OwnLink, leases: &Leases, now: Time) -> Step {
-        let Some(old) = self.paths.get(&node).map(|path| path.trunk) else { return Step::Probe };
+        let own = self.paths.get(&node).filter(|path| path.link.slot == link.slot);
+        let Some(old) = own.map(|path| path.trunk) else { return Step::Probe };
         let is_crowded =
             self.direct >= LEAST_CROWD.max(2 * self.paths.len() / self.trunks.len().max(1));
         let Patience { life, silent_beats, missed } = if is_crowded { LONG } else { SHORT };
@@ -173,17 +178,18 @@ impl Paths {
         let best = kept.or_else(|| self.best(node)).filter(|_| link.missed < missed);
         let path = self.paths.get_mut(&node).expect("it was just found");
         if old != best {
-            (path.trunk, path.passed, path.echoed) = (best, Time::ZERO, Time::ZERO);
+            (path.trunk, path.chosen) = (best, now);
+            (path.passed, path.echoed) = (Time::ZERO, Time::ZERO);
         }
         path.link = link;
-        // A reading that came back without an echo shows that the worker has gone direct by itself.
-        let wait = if path.passed > path.echoed { SHORT.life } else { life };
+        // Until a reading has come back, and while they come without echoes, the worker is direct anyway.
+        let is_through = path.passed != Time::ZERO && path.passed <= path.echoed;
+        let wait = if is_through { life } else { SHORT.life };
         let due = (path.echoed + wait).min(path.limit(now) + SHORT.life);
         let step = if best.is_some() && !path.is_direct && now < due {
-            leases.answered(path.slot, path.limit(path.passed));
+            leases.answered(path.link.slot, path.limit(path.passed));
             Step::Rest(due)
-        // A repair stays on the worker's own link, where nothing overtakes it.
-        } else if now - path.passed < life && leases.confirmed_at(path.slot).is_some() {
+        } else if best.is_some() && now - path.passed.max(path.chosen) < life {
             path.echoed = now;
             Step::Hush
         } else {
@@ -196,6 +202,13 @@ impl Paths {
             self.want(best, node, true);
         }
         step
+    }
+
+    /// A snapshot has ended on the worker's own link. Returns whether to take a step now, which sends
+    /// it back to its relay.
+    pub fn repaired(&mut self, node: Incarnation) -> bool {
+        let path = self.paths.get_mut(&node).filter(|it| !it.is_direct);
+        path.map(|it| it.echoed = Time::ZERO).is_some()
     }
 
     /// Opens a parcel, and notes that its worker answers.
@@ -214,13 +227,13 @@ impl Paths {
             rest = &rest[length..];
             if let ReportBody::Echo(sent) = report.body {
                 path.echoed = path.echoed.max(sent.min(now));
-                leases.answered(path.slot, path.limit(path.echoed));
+                leases.answered(path.link.slot, path.limit(path.echoed));
             }
             Some(report)
         });
         let reports = reports.collect();
         let load = frame::decode(&load).ok().flatten().map(|(load, _)| load);
-        Some(Delivery { slot: path.slot, load, reports })
+        Some(Delivery { slot: path.link.slot, load, reports })
     }
 
     /// How many workers are heard through a relay.
@@ -258,21 +271,19 @@ mod tests {
         let mut now = Time::ZERO + Duration::from_secs(100);
         let names = || (0..WORKERS).map(|it| Incarnation(it.into()));
         let trunks = Vec::from_iter((0..ROUTERS).flat_map(|it| paths.open(Incarnation(it.into()))));
+        let link =
+            |node: Incarnation, passed| OwnLink { slot: Slot(node.0 as u32), passed, missed: 0 };
         for node in names() {
-            let (slot, link) = (Slot(node.0 as u32), OwnLink { passed: now, missed: 0 });
-            paths.join(node, slot);
-            leases.credit_until(slot, now + LEASE);
-            assert_eq!(paths.step(node, link, &leases, now), Step::Probe);
+            paths.join(node, link(node, now).slot);
+            assert_eq!(paths.step(node, link(node, now), &leases, now), Step::Hush);
             let (load, reports) = Default::default();
             let parcel = Parcel { node, load, passed: Some(now), reports };
             paths.receive(paths.paths[&node].trunk.unwrap(), parcel, &leases, now);
-            assert_eq!(paths.step(node, link, &leases, now), Step::Hush);
         }
         let round = |_| {
             now += PROBE_INTERVAL;
             trunks.iter().flat_map(|it| [it; 3]).for_each(|&it| _ = paths.reading(it, now));
-            let link = OwnLink { passed: now, missed: 0 };
-            names().for_each(|node| _ = paths.step(node, link, &leases, now));
+            names().for_each(|node| _ = paths.step(node, link(node, now), &leases, now));
             WORKERS - paths.relayed() as u32
         };
         (0..8).map(round).collect()

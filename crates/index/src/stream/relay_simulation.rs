@@ -148,6 +148,8 @@ struct Router {
     speed: f32,
     next_beat: Time,
     paused_until: Duration,
+    /// It has no time for repairs until then.
+    busy_until: Duration,
 }
 
 impl Router {
@@ -168,6 +170,7 @@ impl Router {
             speed: 0.98 + 0.04 * rng.f32(),
             next_beat: Time::ZERO,
             paused_until: now + STEP * rng.u32(..10),
+            busy_until: Duration::ZERO,
         }
     }
 
@@ -181,7 +184,7 @@ impl Router {
         if clock >= *due {
             *due = clock + PROBE_INTERVAL;
             let passed = self.origin + wire.pulse.mul_f32(self.speed);
-            let link = OwnLink { passed, missed: prober.missed() };
+            let link = OwnLink { slot, passed, missed: prober.missed() };
             let probe = match self.paths.step(node.name, link, &self.leases, clock) {
                 Step::Probe => Some(FromRouter::Probe(clock)),
                 Step::Hush => Some(FromRouter::Hush(clock)),
@@ -204,6 +207,11 @@ impl Router {
                 ToRouter::Report(report) => {
                     if let Report { body: ReportBody::Echo(sent), .. } = report {
                         self.leases.echoed(slot, sent, clock);
+                    }
+                    if matches!(report.body, ReportBody::Snapshot { last: true, .. })
+                        && self.paths.repaired(node.name)
+                    {
+                        *due = clock;
                     }
                     self.intake.receive(slot, &report, Duration::ZERO, clock);
                 }
@@ -332,7 +340,7 @@ impl Fleet {
             let node = &mut self.nodes[self.places[&name]];
             node.wires[own].down.send(FromRouter::Probes(readings), now);
         }
-        for (slot, repair) in router.intake.repairs(Duration::ZERO, clock) {
+        for (slot, repair) in router.intake.repairs(router.busy_until.saturating_sub(now), clock) {
             self.nodes[slot.0 as usize].wires[own].down.send(FromRouter::Repair(repair), now);
         }
     }
@@ -419,6 +427,27 @@ impl Fleet {
             _ => self.restart(router, long),
         }
     }
+
+    /// Leaves one end of a stream in a state that no fault is known to bring about.
+    fn scramble(&mut self) {
+        let (rng, at, own) =
+            (&mut self.rng.fork(), self.rng.usize(..NODES), self.rng.usize(..ROUTERS));
+        let (node, router, slot) = (&mut self.nodes[at], &mut self.routers[own], Slot(at as u32));
+        let clock = router.clock(self.now);
+        match rng.u8(..7) {
+            0 => {
+                let (sequence, body) = (rng.u64(..1 << 40), ReportBody::Echo(clock));
+                let report = Report { incarnation: node.name, sequence, body };
+                router.intake.receive(slot, &report, Duration::ZERO, clock)
+            }
+            1 => router.paths.join(node.name, Slot(NODES as u32)),
+            2 => router.paths.leave(node.name),
+            3 => router.relay = Relay::default(),
+            4 => _ = node.reporter.probed(own, Time::ZERO, rng.bool()),
+            5 => node.wires[own].up.in_flight.clear(),
+            _ => node.wires[own].down.in_flight.clear(),
+        }
+    }
 }
 
 /// Runs one schedule of faults. Returns the stalest credit that it saw.
@@ -448,6 +477,51 @@ fn credit_is_never_five_seconds_stale_and_each_worker_ends_with_one_relay_under_
     let stalest = (0..250).map(run).max().unwrap();
     println!("the stalest credit was {stalest:?}");
     assert!(stalest > LEASE - PROBE_INTERVAL, "no schedule tested a lease to its end");
+}
+
+#[test]
+fn a_linked_worker_regains_its_credit_from_any_state() {
+    for seed in 0..150 {
+        let mut fleet = Fleet::new(seed);
+        for _ in 0..fleet.rng.u8(1..12) {
+            fleet.scramble();
+            fleet.run_for(STEP * fleet.rng.clone().u32(..20));
+        }
+        fleet.nodes.iter_mut().for_each(|node| node.is_idle = true);
+        fleet.run_for(secs(6));
+        let held = Vec::from_iter(fleet.nodes.iter().map(|node| node.cache.held));
+        (0..ROUTERS).for_each(|it| assert_eq!(fleet.credit(it)[..], held, "seed {seed}"));
+    }
+}
+
+#[test]
+fn routers_that_all_restart_and_have_no_time_for_snapshots_hear_their_workers_through_relays() {
+    let (nodes, routers) = (60, 12);
+    let mut fleet = Fleet::start(1, (nodes, routers));
+    fleet.routers.iter_mut().for_each(|it| it.busy_until = secs(8));
+    fleet.run_for(secs(5));
+    assert_eq!(fleet.links_in_use().concat().len(), nodes);
+    assert!(!fleet.is_credited(0, 0));
+
+    fleet.run_for(secs(4));
+    assert_eq!(fleet.links_in_use().concat().len(), nodes);
+    assert!((0..routers).all(|router| (0..nodes).all(|node| fleet.is_credited(router, node))));
+}
+
+#[test]
+fn a_third_of_the_relays_that_freeze_together_cost_no_credit() {
+    let (nodes, routers, frozen) = (120, 9, 3);
+    for seed in 0..3 {
+        let mut fleet = Fleet::start(seed, (nodes, routers));
+        fleet.run_for(secs(8) + STEP * 5 * seed as u32);
+        let until = fleet.now + secs(5);
+        fleet.routers[..frozen].iter_mut().for_each(|it| it.paused_until = until);
+        while fleet.now < until + secs(3) {
+            fleet.step();
+            let is_kept = |router| (0..nodes).all(|node| fleet.is_credited(router, node));
+            assert!((frozen..routers).all(is_kept), "seed {seed}: a lapse at {:?}", fleet.now);
+        }
+    }
 }
 
 /// Starts a fleet, lets it idle, and then freezes some workers and a router while others evict.

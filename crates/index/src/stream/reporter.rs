@@ -70,8 +70,9 @@ struct Feed<R, L> {
     partitions: Partitions,
     /// The newest probe that waits for its echo.
     probe: Option<Time>,
-    /// That probe was the last, and later reports go through the relay.
-    is_last_probe: bool,
+    /// The router has sent its last probe, and reports go through whichever relay next brings a later
+    /// reading. A relay that it has left gets none.
+    hushed_at: Option<Time>,
     /// The router that passes this one's readings on, the newest of those, and whether it waits to
     /// be returned.
     relay: Option<R>,
@@ -94,12 +95,17 @@ impl<R, L: Link> Feed<R, L> {
     /// A router notices one missing echo, so it has had the one before. The batches since then may be
     /// lost, or still with the relay. They are sent again, which spares a gap.
     fn go_direct(&mut self) -> bool {
-        self.is_last_probe = false;
         let was_relayed = self.outlet.parcel.take().is_some();
         if was_relayed && let Some(batches) = self.publisher.replay(self.echoed[0] + 1) {
             batches.for_each(|batch| self.outlet.send_in_order(batch.clone()));
         }
         was_relayed
+    }
+
+    /// The router has asked for something on its own link, where nothing overtakes the answer.
+    fn stay_direct(&mut self) -> bool {
+        self.hushed_at = None;
+        self.go_direct()
     }
 
     fn set_relay(&mut self, relay: Option<R>) {
@@ -111,20 +117,21 @@ impl<R, L: Link> Feed<R, L> {
     /// Sends the load and any echo that are due on its own link. Returns what is due through a relay.
     fn report(&mut self, load: Option<&Load>, is_new_load: bool) -> Option<Part> {
         let passed = std::mem::take(&mut self.is_reading_owed).then_some(self.reading);
+        if self.outlet.parcel.is_none() {
+            let probe = self.probe.take();
+            let is_due = (is_new_load || probe.is_some()) && self.outlet.keeps_up();
+            if let Some(load) = load.filter(|_| is_due) {
+                self.outlet.link.send(ToRouter::Load(load.clone()));
+            }
+            probe.inspect(|&sent| self.echo(sent));
+            let Outlet { link, snapshot, parcel } = &mut self.outlet;
+            let is_clear = || snapshot.is_none() && link.backlog() < SNAPSHOT_WINDOW_BYTES;
+            *parcel = self.hushed_at.take_if(|at| passed > Some(*at) && is_clear()).map(|_| vec![]);
+        }
         let is_relayed = self.outlet.parcel.is_some();
-        let probe = if is_relayed { passed } else { self.probe.take() };
-        let load = load.filter(|_| is_new_load || probe.is_some());
-        if let Some(load) = load.filter(|_| !is_relayed && self.outlet.keeps_up()) {
-            self.outlet.link.send(ToRouter::Load(load.clone()));
-        }
-        probe.inspect(|&sent| self.echo(sent));
-        let Outlet { link, snapshot, parcel } = &mut self.outlet;
-        let reports = parcel.as_mut().map(std::mem::take).unwrap_or_default();
-        let may_hush = std::mem::take(&mut self.is_last_probe) && self.relay.is_some();
-        if may_hush && snapshot.is_none() && link.backlog() < SNAPSHOT_WINDOW_BYTES {
-            *parcel = Some(Vec::new());
-        }
-        let has_load = is_relayed && load.is_some();
+        passed.filter(|_| is_relayed).inspect(|&sent| self.echo(sent));
+        let reports = self.outlet.parcel.as_mut().map(std::mem::take).unwrap_or_default();
+        let has_load = is_relayed && load.is_some() && (is_new_load || passed.is_some());
         (has_load || passed.is_some() || !reports.is_empty()).then(|| Part {
             router: self.name,
             has_load,
@@ -187,7 +194,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
             publisher,
             partitions: partitions.unwrap_or(Partitions::ALL),
             probe: None,
-            is_last_probe: false,
+            hushed_at: None,
             relay: None,
             reading: Time::ZERO,
             is_reading_owed: false,
@@ -233,7 +240,9 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
     pub fn probed(&mut self, router: R, sent: Time, is_last: bool) -> bool {
         let Some(feed) = self.feeds.get_mut(&router) else { return false };
         let was_relayed = feed.go_direct();
-        (feed.probe, feed.is_last_probe) = (Some(sent), is_last);
+        // A router that repeats itself must not keep ahead of its readings.
+        (feed.probe, feed.hushed_at) =
+            (Some(sent), is_last.then(|| feed.hushed_at.unwrap_or(sent)));
         was_relayed
     }
 
@@ -326,7 +335,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         new: Partitions,
         cut: impl FnOnce() -> (Vec<Event>, Vec<Event>),
     ) {
-        self.feeds.get_mut(&router).map(Feed::go_direct);
+        self.feeds.get_mut(&router).map(Feed::stay_direct);
         let is_following = self.feeds.get(&router).is_some_and(|feed| feed.following);
         let contents = if is_following { self.cut(cut()) } else { Vec::new() };
         let Some(feed) = self.feeds.get_mut(&router) else { return };
@@ -356,7 +365,7 @@ impl<R: Ord + Copy, L: Link> Reporter<R, L> {
         else {
             return false;
         };
-        feed.go_direct();
+        feed.stay_direct();
         if let Repair::Replay(from) = repair
             && let Some(batches) = feed.publisher.replay(from)
         {

@@ -63,6 +63,8 @@ pub struct Subscriber {
     echoed: Option<Time>,
     /// When the repair now under way was asked for.
     asked: Option<Time>,
+    /// The last replay on this link. One that has brought nothing is not asked for again.
+    replayed: Option<u64>,
     last_snapshot: Option<Time>,
     rest: Duration,
 }
@@ -76,6 +78,7 @@ impl Subscriber {
             progress: Progress::default(),
             echoed: None,
             asked: None,
+            replayed: None,
             last_snapshot: None,
             rest: SHORTEST_REST,
         }
@@ -83,7 +86,7 @@ impl Subscriber {
 
     /// Its link has ended, and with it any repair. Credit needs an echo on the next.
     pub fn unlink(&mut self) {
-        (self.echoed, self.asked) = (None, None);
+        (self.echoed, self.asked, self.replayed) = (None, None, None);
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -126,6 +129,10 @@ impl Subscriber {
                 if part == 0 && self.asked.is_some() {
                     index.forget(self.slot);
                     self.contents = Contents::Loading { sequence, next: 0 };
+                    // Nothing that was heard before outlasts a snapshot, so one mends any state.
+                    if std::mem::replace(&mut self.progress.published, sequence) > sequence {
+                        self.echoed = None;
+                    }
                     self.progress.snapshots += 1;
                     self.note_snapshot(now);
                 }
@@ -180,9 +187,10 @@ impl Subscriber {
         if self.is_in_step() || self.asked.is_some() {
             return None;
         }
-        let repair = if self.contents == Contents::Known {
-            self.progress.replays += 1;
-            Repair::Replay(self.progress.applied.saturating_add(1))
+        let next = self.progress.applied.saturating_add(1);
+        let repair = if self.contents == Contents::Known && self.replayed != Some(next) {
+            (self.progress.replays, self.replayed) = (self.progress.replays + 1, Some(next));
+            Repair::Replay(next)
         } else if self.last_snapshot.is_none_or(|last| now - last >= self.rest) {
             Repair::Snapshot
         } else {
