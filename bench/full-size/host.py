@@ -268,6 +268,16 @@ class Host(contextlib.ExitStack):
             for node in nodes:
                 os.kill(node["pid"], how)
         self.profile(number)
+        while self.me in self.cast.routers and time.time() < start + step.seconds - 10:
+            time.sleep(
+                10 if time.time() < start + 40 else min(40, start + step.seconds - 5 - time.time())
+            )
+            with contextlib.suppress(OSError), (self.args.out / "gauges.log").open("a") as log:
+                text = self.admin(self.nodes[0], "/metrics")
+                found = re.findall(
+                    r"^quillpath_(\w*(?:streams_|weight_p)\S* \S+)", text, re.MULTILINE
+                )
+                print(number, round(time.time() - start), *found, file=log)
         time.sleep(max(0, start + step.seconds + 0.2 - time.time()))
         probes = self.probes.take()
         if self.generator:

@@ -48,7 +48,11 @@ def role_totals(pids: list[tuple[str, int]]) -> tuple[dict[str, float], dict[str
             memory[role] += int(fields[21]) * PAGE_BYTES / 1e9
             for thread in os.listdir(f"/proc/{pid}/task"):
                 with open(f"/proc/{pid}/task/{thread}/schedstat", "rb", buffering=0) as file:
-                    seconds[f"{role}_queued"] += int(file.read().split()[1]) / 1e9
+                    running, queued, _ = (int(it) / 1e9 for it in file.read().split())
+                seconds[f"{role}_queued"] += queued
+                if role == "router":
+                    name = Path(f"/proc/{pid}/task/{thread}/comm").read_text().strip()
+                    seconds[f"threads_{name.rstrip('0123456789-')}"] += running
     return seconds, memory
 
 

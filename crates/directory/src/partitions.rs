@@ -1,6 +1,8 @@
 //! A router's part of a [partitioned](quillpath_index::partition) index: what it follows, and
 //! its answers to other routers.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use quillpath_core::wire::{Answer, FromRouter, Incarnation, Question, Role, ToRouter};
@@ -13,7 +15,7 @@ use quillpath_index::stream::Scopes;
 use super::Directory;
 use super::peers::ENGINE_LEASE_LEFT;
 use quillpath_node::clock;
-use quillpath_node::link::{Receiver, Sender};
+use quillpath_node::link::{Receiver, Sender, at_once};
 
 #[derive(Default)]
 pub struct Followed {
@@ -115,11 +117,12 @@ impl Directory {
     }
 
     pub(super) async fn answer_questions(
-        &self,
+        self: Arc<Self>,
         (sender, mut receiver): (Sender<FromRouter>, Receiver<ToRouter>),
     ) {
         while let Some(ToRouter::Question(question)) = receiver.recv().await {
-            _ = sender.send(&FromRouter::Answer(self.answer(&question)));
+            let answer = FromRouter::Answer(self.answer(&question));
+            _ = at_once(|| sender.send(&answer));
         }
     }
 

@@ -18,12 +18,13 @@ use quillpath_core::{BlockKey, Time};
 use quillpath_index::Lookup;
 use quillpath_index::partition::Ownership;
 use quillpath_index::stream::LEASE;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Directory;
-use quillpath_node::clock;
-use quillpath_node::link::{Network, Sender, Urgency};
+use quillpath_node::link::{Network, Sender, Urgency, at_once};
+use quillpath_node::{clock, cores};
 
 /// Twice the holders that routing weighs, since it also looks up workers that it samples.
 const ROUTING_HOLDERS: u32 = 16;
@@ -45,8 +46,8 @@ const _: () = {
 const MAX_UNANSWERED: usize = 4096;
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 
-/// One peer's link, and those who wait for its answers, in order.
-type Line = Mutex<(Sender<ToRouter>, VecDeque<oneshot::Sender<Answer>>)>;
+/// One peer's link, and those who wait for its answers, in order, with the times of their questions.
+type Line = Mutex<(Sender<ToRouter>, VecDeque<(Time, oneshot::Sender<Answer>)>)>;
 
 #[derive(Default)]
 pub struct Peers {
@@ -84,7 +85,9 @@ impl Peers {
         self.ownership.get_or_init(|| Ownership::new(&own).into());
         for address in routers.into_iter().filter(|address| *address != own) {
             self.lines.lock().entry(address.clone()).or_insert_with(|| {
-                tokio::spawn(self.clone().keep_link(network.clone(), address));
+                // A busy thread for clients reads answers with no wake-up of their own.
+                let runtime = cores::next().unwrap_or_else(Handle::current);
+                runtime.spawn(self.clone().keep_link(network.clone(), address));
                 None
             });
         }
@@ -113,7 +116,7 @@ impl Peers {
             self.lines.lock().insert(address.clone(), Some(line.clone()));
             while let Some(FromRouter::Answer(answer)) = receiver.recv().await {
                 let asker = line.lock().1.pop_front();
-                asker.map(|asker| asker.send(answer));
+                asker.map(|(_, asker)| asker.send(answer));
             }
             self.lines.lock().insert(address.clone(), None);
             sender.close();
@@ -135,11 +138,12 @@ impl Peers {
         loop {
             let question = ToRouter::Question(Question::new(keys, known, wanted.clone()));
             let (asker, answer) = oneshot::channel();
-            {
+            at_once(|| {
                 let (sender, askers) = &mut *line.lock();
                 (askers.len() < MAX_UNANSWERED).then(|| sender.send(&question))?.ok()?;
-                askers.push_back(asker);
-            }
+                askers.push_back((clock::now(), asker));
+                Some(())
+            })?;
             match answer.await.ok()? {
                 Answer::Holdings(holders) => return Some(holders),
                 Answer::Knows(chunks) => {
@@ -151,14 +155,22 @@ impl Peers {
         }
     }
 
+    /// Whether it owes an answer that has had to be asked of another.
+    fn is_late(&self, peer: &str) -> bool {
+        let line = self.lines.lock().get(peer).cloned().flatten();
+        let oldest = line.and_then(|it| Some(it.lock().1.front()?.0));
+        oldest.is_some_and(|asked| clock::now() - asked >= HEDGE_AFTER)
+    }
+
     async fn ask_any(
         &self,
-        peers: &[Arc<str>],
+        mut peers: Vec<Arc<str>>,
         keys: &[BlockKey],
         wanted: &Wanted,
     ) -> Option<Holdings<Incarnation>> {
+        peers.sort_by_cached_key(|peer| self.is_late(peer));
         let mut asking = FuturesUnordered::new();
-        for peer in peers {
+        for peer in &peers {
             asking.push(self.ask(peer, keys, wanted));
             if let Ok(Some(Some(holders))) = timeout(HEDGE_AFTER, asking.next()).await {
                 return Some(holders);
@@ -227,7 +239,7 @@ impl Directory {
         let (wanted, asked) =
             (&Wanted { most_workers, stores, names: names.collect() }, clock::now());
         let holders =
-            timeout(Self::PATIENCE, peers.ask_any(&sources, keys, wanted)).await.ok().flatten();
+            timeout(Self::PATIENCE, peers.ask_any(sources, keys, wanted)).await.ok().flatten();
         // A router that wakes from a pause may find an old answer waiting.
         let Some(holders) = holders.filter(|_| clock::now() - asked < BELIEVED) else {
             peers.unanswered.inc();
@@ -236,5 +248,35 @@ impl Directory {
         let holdings = Arc::new(self.followed.in_slots(holders));
         peers.answers.lock().insert(last, (asked, holdings.clone()));
         Some(holdings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use quillpath_node::link::LinkArgs;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_peer_that_owes_a_late_answer_is_asked_last() {
+        let (network, peers) = (Network::new(&LinkArgs::default()).unwrap(), Peers::default());
+        let mut listener = network.listen::<FromRouter, ToRouter>().await.unwrap();
+        let (names, address) = (["first", "second"].map(Arc::<str>::from), network.advertised());
+        let mut kept = Vec::new();
+        for name in &names {
+            let dialling = network.dial::<ToRouter, FromRouter>(&address);
+            let (near, far) = tokio::join!(dialling, listener.accept());
+            let (sender, receiver) = near.unwrap();
+            peers.lines.lock().insert(name.clone(), Some(Mutex::new((sender, [].into())).into()));
+            kept.push((receiver, far));
+        }
+        let owed_after_asking = || {
+            peers.ask_any(names.to_vec(), &[BlockKey([0; 16])], &Wanted::default()).now_or_never();
+            names.each_ref().map(|it| peers.lines.lock()[it].as_ref().unwrap().lock().1.len())
+        };
+        assert_eq!(owed_after_asking(), [1, 0]);
+        sleep(2 * HEDGE_AFTER).await;
+        assert_eq!(owed_after_asking(), [1, 1]);
     }
 }

@@ -110,7 +110,9 @@ impl Reception {
             }
             Ok(Some(ToRouter::Inquiry(it))) => self.directory.answer_inquiry(it, link.0).await,
             Ok(Some(ToRouter::Leftovers)) => self.directory.answer_leftovers(link.0).await,
-            Ok(Some(ToRouter::Questions)) => self.directory.answer_questions(link).await,
+            Ok(Some(ToRouter::Questions)) => {
+                link.1.runtime().clone().spawn(self.directory.clone().answer_questions(link));
+            }
             Ok(Some(ToRouter::Routers(routers))) => {
                 self.directory.members.lock().vouch(routers, clock::now());
                 let _ = link.0.send(&FromRouter::Met { address: self.network.advertised() });
