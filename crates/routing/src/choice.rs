@@ -131,10 +131,14 @@ impl Search<'_> {
         let estimate = &candidate.estimate;
         // Short jobs could go on passing one another, and leave seconds of work to drain. So all
         // of them count in a full fleet, and new work leaves room for turns.
-        let most_s = QUEUE_S / if self.standing.is_turn { 2.0 } else { 5.0 };
+        let most_s = crate::knob!("MOST", QUEUE_S) / if self.standing.is_turn { 2.0 } else { 5.0 };
         let is_full = self.is_paced()
             && !estimate.compute.is_long
             && estimate.lane.peers[0] > most_s + self.gain().as_secs_f32() / 2.0;
+        let is_full = is_full || self.is_new() && !self.is_last_call() && !estimate.compute.is_long
+            && estimate.lane.peers[0] > crate::knob!("GRANT", 99.0) + self.gain().as_secs_f32() * crate::knob!("GG", 0.0);
+        let is_full = is_full || self.is_new() && !self.is_last_call() && estimate.compute.is_long
+            && estimate.lane.peers[0] + estimate.lane.peers[1] > crate::knob!("LGRANT", 99.0);
         let is_full = is_full || self.link_excess_s(estimate) > 0.0;
         !is_full && !candidate.is_claimed && estimate.is_within(self.max_wait_s(estimate))
     }
@@ -347,7 +351,8 @@ impl Choice<'_> {
             let estimate = &it.estimate;
             (estimate.wait() - search.max_wait_s(estimate)).max(search.link_excess_s(estimate))
         };
-        if best.clone().next().is_some_and(|it| search.link_excess_s(&it.estimate) > 0.0) {
+        if best.clone().next().is_some_and(|it| search.link_excess_s(&it.estimate) > 0.0
+          || crate::knob!("AWAIT", 0.0) > 0.0 && !it.estimate.compute.is_long && !search.takes(it)) {
             ticket.await_grant();
         }
         let excess_s = best.clone().map(excess).next().unwrap_or(0.0);
@@ -404,7 +409,7 @@ impl Choice<'_> {
         // The workers that have no long job, less those that short jobs need.
         let mut idle = 0.0;
         for Candidate { estimate: Estimate { lane, .. }, .. } in self.sample().take(SAMPLES[1]) {
-            idle += f32::from(lane.rivals[1] == 0.0) - SHORT_HEADROOM * (1.0 - lane.spare);
+            idle += f32::from(lane.rivals[1] == 0.0) - crate::knob!("HEAD", SHORT_HEADROOM) * (1.0 - lane.spare);
             for length in 0..2 {
                 work_s[length] += lane.peers[length];
                 spare[length] += lane.spare.max(LEAST_SPARE[length]);

@@ -24,5 +24,6 @@ pub mod pressure;
 #[cfg(test)]
 mod waking;
 mod world;
+pub mod scratch;
 
 pub use cluster::{Cluster, Setup};

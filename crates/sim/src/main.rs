@@ -121,6 +121,10 @@ fn open_trace(path: &str) -> Result<Trace, String> {
 }
 
 fn main() -> ExitCode {
+    if let [_, it, cases, seeds] = &Vec::from_iter(std::env::args())[..] && it == "scratch" {
+        quillpath_sim::scratch::run(cases, seeds);
+        return ExitCode::SUCCESS;
+    }
     let args = Args::parse();
     let findings = match args.command {
         None => return session::play(&args),

@@ -21,6 +21,7 @@ pub(super) struct Elsewhere {
     pub usage: HashMap<TenantTag, f32>,
     pub new_work: f32,
     pub held: [f32; 2],
+    pub is_shedding: bool,
 }
 
 impl Elsewhere {
@@ -39,7 +40,7 @@ impl Door {
     pub fn traffic(&self, now: Time) -> Traffic {
         let mut traffic = self.at(now, |State { line, holdings, awaited, .. }| {
             awaited.retain(|_, &mut (_, looked)| now - looked < AWAITED_FOR);
-            let awaited_blocks = awaited.values().map(|it| it.0).sum();
+            let awaited_blocks = 2 * awaited.values().map(|it| it.0).sum::<u64>() + u64::from(line.is_overloaded(now, false));
             Traffic { ages: holdings.ages(now), awaited_blocks, ..line.traffic(now) }
         });
         keep_busiest(&mut traffic.usage, |&usage| usage);
@@ -59,11 +60,12 @@ impl Door {
         let add = |sum: &mut [f32; 2], more: [f32; 2]| *sum = [sum[0] + more[0], sum[1] + more[1]];
         for report in reports.filter(|it| it.is_plausible()) {
             sum.routers += 1;
+            sum.is_shedding |= report.awaited_blocks & 1 == 1;
             sum.new_work += report.new_work;
             add(&mut sum.held, report.held);
             report.usage.iter().for_each(|it| *sum.usage.entry(it.0).or_default() += it.1);
             report.ages.iter().for_each(|it| add(ages.entry(it.0).or_default(), it.1));
-            awaited = awaited.saturating_add(report.awaited_blocks);
+            awaited = awaited.saturating_add(report.awaited_blocks / 2);
         }
         let state = &mut *self.0.lock();
         state.line.hear(sum);

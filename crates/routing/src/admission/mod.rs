@@ -176,6 +176,12 @@ impl Door {
         state.line.waiting() > 0 && now - state.window.heard >= Line::PATIENCE / 5
     }
 
+    pub fn debug(&self, now: Time) -> String {
+        let s = self.0.lock();
+        let n = s.window.network(now);
+        format!("[{:3} {}{}{} d{:.2}/{:.2}]", s.line.waiting(), if n.is_limited {'L'} else {'-'}, if s.line.standing(now, &Ask::default()).is_overloaded {'F'} else {'-'}, if s.line.is_overloaded(now, false) {'O'} else {'-'}, n.delay_s, n.distance_s)
+    }
+
     /// The requests that are being held.
     pub fn held(&self) -> usize {
         self.0.lock().line.waiting()
@@ -199,7 +205,6 @@ impl State {
         let Entry { ask, ref mut held, .. } = self.entries[key];
         self.line.is_congested =
             self.window.is_limited() && 2 * self.calls.ready >= self.line.waiting();
-        self.line.is_stopped = self.window.is_draining(self.now);
         *held.get_or_insert_with(|| self.line.join(self.now, ask))
     }
 
@@ -331,7 +336,7 @@ impl Ticket {
             let key = state.join(self.key);
             state.line.revise(key, state.entries[self.key].ask);
             if state.window.is_measuring(now) {
-                state.line.forget_growth();
+                state.line.note_stopped(now);
             }
             state.is_in_touch() && state.line.is_shed(now, key)
         })

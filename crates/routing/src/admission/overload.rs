@@ -35,6 +35,9 @@ pub(super) struct Overload {
     full_until: Time,
     /// When the fleet last began to catch up with a router's pause.
     woken: Option<Time>,
+    /// When the line was last held up on purpose.
+    pub stopped: Option<Time>,
+    pub is_shed_elsewhere: bool,
 }
 
 impl Overload {
@@ -48,16 +51,17 @@ impl Overload {
         let [first, middle] = [LASTING, LASTING / 2]
             .map(|ago| self.samples.iter().rfind(|it| now - it.0 >= ago).filter(|it| it.1 > 0.0));
         let peak = self.samples.iter().map(|it| it.1 + it.2).fold(0.0, f32::max);
-        let is_deep = work + beyond.work >= DEEP_S[0] * beyond.workers as f32
-            || work >= DEEP_S[1] * per_s
+        let is_deep = beyond.workers == 0 || work / per_s.min(beyond.workers as f32) + beyond.work / beyond.workers as f32 >= crate::knob!("DEEP", 2.5)
             || longest >= STANDING
             || self.kept_s(now).is_some();
+        let was_stopped = self.stopped.is_some_and(|it| now - it < LASTING);
+        let least = per_s * if was_stopped { crate::knob!("STOP", 2.0) } else { crate::knob!("LEAST", 1.0) };
         let is_lasting = first.zip(middle).is_some_and(|(first, middle)| {
             let has_grown = first.1 < middle.1 && middle.1 < work;
             let stands = longest.as_secs_f32() + beyond.seconds >= STANDING.as_secs_f32();
             (has_grown || stands)
                 && is_deep
-                && work > per_s
+                && work > least
                 && work + beyond.work >= NEAR_PEAK * peak
         });
         self.woken.take_if(|it| now - *it >= CATCHING_UP + CATCHING_UP / 2);
@@ -70,9 +74,12 @@ impl Overload {
         {
             self.shed.raise_to(now, 0.5);
         }
+        if self.is_shed_elsewhere && longest >= LASTING / 2 && work > crate::knob!("JOIN", 0.5) * per_s {
+            self.shed.raise_to(now, 0.5);
+        }
         let long = if self.is_full(now) { Line::PATIENCE } else { LASTING / 2 };
         if longest >= long || self.kept_s(now).is_some() {
-            self.full_until = now + FULL_FOR;
+            self.full_until = now + Duration::from_secs_f32(crate::knob!("FULLFOR", 8.0));
         }
     }
 
@@ -81,13 +88,9 @@ impl Overload {
         now < self.full_until
     }
 
-    pub fn forget_growth(&mut self) {
-        self.samples.clear();
-    }
-
     pub fn end(&mut self) {
         self.shed = Meter::default();
-        self.forget_growth();
+        self.samples.clear();
     }
 
     /// Room that was to spare counts below zero.
@@ -99,7 +102,7 @@ impl Overload {
 
     /// The seconds of work that the line keeps, if it is overloaded.
     pub fn kept_s(&self, now: Time) -> Option<f32> {
-        Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S)
+        Some(LEAST_KEPT_S / self.shed.share(now)).filter(|&it| it < MOST_KEPT_S).map(|it| it * crate::knob!("KEPT", 1.0))
     }
 }
 

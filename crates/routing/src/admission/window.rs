@@ -114,7 +114,7 @@ impl Window {
             (sample.1, self.least) = (Some(delay), least);
         }
         let Some(limit) = &mut self.limit else { return };
-        let round_trip_s = |distance_s| TARGET_S + least.as_secs_f32() + distance_s;
+        let round_trip_s = |distance_s| crate::knob!("TARGET", TARGET_S) + least.as_secs_f32() + distance_s;
         limit
             .draining
             .iter_mut()
@@ -195,6 +195,9 @@ impl Window {
         delays.sort_unstable_by(f32::total_cmp);
         let [low, median, high] = [1, 2, 3].map(|quarters| delays[quarters * SAMPLES / 4]);
         self.delay_s = (median - self.distance_s).max(0.0);
+        if self.limit.is_some() {
+            self.distance_s -= (self.distance_s - high).max(0.0) * crate::knob!("FALL", 0.0);
+        }
         if self.limit.is_none() {
             // Slowly, or chance would take the jitter out of it.
             self.distance_s -= (self.distance_s - high).max(0.0) / 128.0;

@@ -115,8 +115,6 @@ pub struct Line {
     now: Time,
     joined: Time,
     rank_at: Time,
-    /// It is being held up on purpose, so no overload begins.
-    pub(super) is_stopped: bool,
     /// Most of it waits for the network.
     pub(super) is_congested: bool,
     pub(super) beyond: Beyond,
@@ -143,6 +141,7 @@ impl Line {
 
     pub(super) fn hear(&mut self, elsewhere: Elsewhere) {
         self.pressures[0].held.elsewhere = elsewhere.held;
+        self.pressures[0].overload.is_shed_elsewhere = elsewhere.is_shedding;
         self.elsewhere = elsewhere;
     }
 
@@ -161,7 +160,7 @@ impl Line {
             new_work: self.all_new_work(now),
             is_turn: ask.is_turn,
             is_overloaded: self.pressures[usize::from(ask.is_patient)].overload.is_full(now)
-                || self.beyond.seconds > FULL_QUEUE_S,
+                || self.beyond.seconds > crate::knob!("FULL", FULL_QUEUE_S),
             ..Standing::default()
         }
     }
@@ -262,16 +261,16 @@ impl Line {
         self.order.iter().map(|place| place.3)
     }
 
-    /// The line has grown for a reason that says nothing of the load.
-    pub(super) fn forget_growth(&mut self) {
-        self.pressures.iter_mut().for_each(|it| it.overload.forget_growth());
+    /// The line is being held up on purpose, which says nothing of the load.
+    pub(super) fn note_stopped(&mut self, now: Time) {
+        self.pressures.iter_mut().for_each(|it| it.overload.stopped = Some(now));
     }
 
     pub(super) fn waiting(&self) -> usize {
         self.waiters.len()
     }
 
-    fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
+    pub(super) fn is_overloaded(&self, now: Time, is_patient: bool) -> bool {
         self.pressures[usize::from(is_patient)].overload.kept_s(now).is_some()
     }
 
@@ -326,7 +325,7 @@ impl Line {
         let kept_s = if now - since > SETTLED.0 { kept_s.max(SETTLED.1) } else { kept_s };
         let per_s = self.served.share(now);
         // Its place predicts nothing, since those that need no grant pass it.
-        let is_stuck = ask.awaits_grant && is_over_share && now - since >= LONGEST_HOLD;
+        let is_stuck = (ask.awaits_grant || crate::knob!("STUCK", 0.0) > 0.0) && is_over_share && now - since >= LONGEST_HOLD;
         let is_far_back = ahead > kept_s * (per_s + pressure.chance);
         let is_shed = is_stuck || is_far_back && now - since >= Self::PATIENCE;
         if is_shed {
@@ -381,7 +380,7 @@ impl Line {
         self.waiters = waiters;
         for (pressure, (longest, work, count)) in self.pressures.iter_mut().zip(lines) {
             let is_slight = count < SLIGHT.0 && work < SLIGHT.1;
-            let longest = if self.is_stopped || is_slight { Duration::ZERO } else { longest };
+            let longest = if is_slight { Duration::ZERO } else { longest };
             pressure.work = work;
             pressure.chance = CHANCE * work / count.max(1) as f32;
             pressure.overload.observe(
