@@ -28,3 +28,14 @@ Meanwhile a tenant was purged twice, and the bridge was killed once and frozen f
 
 - Two engines that start together on one host with the same `engine_id` would share rows. vLLM's default id is random. This was read, and not run.
 - `setups.py` judges only first tokens, and the model checks every draft. So its EAGLE run would pass with wrong pages for the drafter, and at one request a step no load runs beside an answer.
+
+## The hazards with SmolLM2
+
+`hazards.py --tier` has still not passed. No answer drifted by 0.0001, where a wrong block would by 2.7 or more. Each engine had one core of a busy machine.
+
+| Run | Passed | Failed |
+|---|---|---|
+| First. Other tests shared its cores during the first four hazards | The six with a frozen or killed node | Damaged blocks, swapped blocks, a second tenant and a purge: six 429s in all, and waits of up to 13.7 s |
+| Second, stopped for time while it awaited a load from a peer in the fifth | Damaged blocks, and a purge | Swapped blocks, and a second tenant: three 429s in all |
+
+All four of those hazards compute whole prompts, so slow cores may be the cause. The connector was not run beside it, so the wait for room is not ruled out.
