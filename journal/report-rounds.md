@@ -35,7 +35,7 @@ The commit "Time the switches beside another build" has the switches and the scr
 | TLS is read 16 KiB at a time, in place of the library's 4 | Shared: 0.99, 0.97, 0.96 | Kept. It includes a shortcut for writes of one slice |
 | A lookup is written at once, and read by a thread for clients | Eight nearly idle routers, shared: 0.98, 0.95, 0.97 | Kept. That is about 125 µs and three wake-ups a chat |
 
-The first run on own cores is above 1 for every change, so its baseline was probably lucky. The longer beat and the longer nap of the index have not run at full size.
+The first run on own cores is above 1 for every change, so its baseline was probably lucky. The longer beat and the longer nap of the index have run at full size only [together with other changes](restarting-all.md#the-start-the-load-and-the-stall-again).
 
 ## Lookups and packets at full size
 

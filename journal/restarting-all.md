@@ -29,7 +29,7 @@ A profile of the first 9 s was flat, with 55 to 60% in the workers: 2.6 ms for e
 | Computed over never seen | 1.5 | 1.23, 1.27 | 1.31, 1.19, 1.16 | |
 
 The columns had different machines, and the first is from the earlier entries. About 6,000 more requests died with their routers in each run. The slowest of the last three runs had the most time withheld by its host.
-Linking now ends after 8 to 10 s, and snapshots take 2 to 4 s more. A start took 11.7 to 15.5 s, and one router's restart 2.0 s with no refusal. We did not run the stall again.
+Linking now ends after 8 to 10 s, and snapshots take 2 to 4 s more. A start took 11.7 to 15.5 s, and one router's restart 2.0 s with no refusal. The stall is [below](#the-start-the-load-and-the-stall-again).
 
 | Scaled, one run each | Before | Step 1 | Step 2 | Step 3 |
 |---|--:|--:|--:|--:|
@@ -86,3 +86,25 @@ We did not cut it. At full size and 1,500 chats a second, 24 routers use 9.8 cor
 
 So all work on the fleet's reports is 2.7 cores, and the target needs 4 fewer. The clients' threads alone use more than four whole routers. Scaled profiles of the streams' thread are half kernel, which we take to be the trunks' 40 writes a second for each pair of routers.
 At 40,000 a second on many machines, with step 1, streams, loads and the index took 11 of the routers' 74 cores, and the clients' threads 60.
+
+## The start, the load and the stall again
+
+We ran `bench/run links --rows idle load stall` at full size, three times each on c23b8d98 and 844b8780, in turn on one machine. The 85 commits between them include these changes and [the report rounds](report-rounds.md), so no figure belongs to one change. No answer was wrong.
+
+| Runs in order | c23b8d98 | 844b8780 | Target |
+|---|--:|--:|--:|
+| Start, s | 15.6, 11.2, 11.8 | 12.2, 11.5, 11.4 | 30 |
+| Busy cores during the start | 21.3, 19.9, 20.1 | 16.2, 16.4, 16.2 | |
+| Idle, busy cores | 2.8, 2.5, 2.4 | **2.6**, 2.5, 2.5 | 2.5, missed once |
+| 1,500 chats a second, busy cores | 16.1, 15.2, 14.5 | 14.1, 14.5, 14.5 | |
+| The same: routers' cores | 10.13, 9.42, 9.12 | 8.77, 8.89, 9.05 | |
+| The same: their threads for chores, summaries and limits | 1.28, 1.12, 1.08 | 0.67, 0.69, 0.71 | |
+| The same: routers' wake-ups, thousands a second | 89, 94, 94 | 83, 81, 82 | |
+| The same: requests refused or failed | 0, 0, 0 | 0, 0, 0 | 0 |
+| Within the limits after a stall of 4 s, s | 7, 6, 4 | 4, 5, **8** | 10 |
+| Busy cores from the stall on | 19.1, 18.0, 16.7 | 16.6, 17.0, **19.6** | |
+| Refused in the stall's step, of about 48,000 | 4,480, 4,506, 4,413 | Not kept | |
+| Time that the host withheld, CPU-seconds | 22.5, 1.0, 2.1 | 2.8, 2.0, 12.5 | |
+
+A start takes less CPU, and so do the routers' chores. The routers' median under load fell by 6%, which is less than the old runs' spread. The start's length, the idle cost and the recovery did not measurably change.
+Each side's slowest recovery had the most time withheld by the host. We kept only the end of each run's output, which lost the new build's refusals in the stall, and both builds' failures in it. We did not run four routers, so the target of 1.3 times their CPU was not checked again.
