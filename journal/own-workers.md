@@ -68,6 +68,7 @@ We left out short and resumed streams after these runs, which had none. Otherwis
 
 `bench/run faults --quick --large` ran twice on three crowded cores, without the flag. It held on the final build. On the one before, one of 12,182 samples of credit lacked a store's chunk,
 40 ms after that store had handed blocks to another that was draining. The chunk may have left and come back between two samples of the store, but we did not prove that.
+A third run, with the flag, held too. It copied no more than the others, so it says little about the preference.
 
 ## What is left
 
@@ -76,4 +77,4 @@ We left out short and resumed streams after these runs, which had none. Otherwis
 - **Dials.** A worker keeps its links to all stores, and to 16 peers. So in a large fleet nearly every copy dials, and above dials follow copies. But the full-size run copied 230 tokens a chat, which in proportion explains only 900 of its 2,600 to 4,000 dials a second. We did not find the rest. At a guess of 12 packets each, all of them are about one packet a chat, so we changed nothing.
 - **Tokens through the relay** would need neither affinity nor copies: a worker sends all batches to its relay, whose trunks pass them on. By arithmetic that is under 4 packets a chat. We did not build it, since a slow relay would then delay other routers' streams.
 
-**Not run:** faults with the flag; the full size, real or simulated; the full profile, whose copies are far larger; and routers that follow weights, where each conversation that is passed on is copied once more.
+**Not run:** the full size, real or simulated; the full profile, whose copies are far larger; and routers that follow weights, where each conversation that is passed on is copied once more.
