@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::FutureExt;
-use futures_util::future::{Fuse, FusedFuture};
+use futures_util::future::{Fuse, FusedFuture, join};
 use quillpath_core::ledger::Ledger;
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
 use tokio::sync::watch;
@@ -49,7 +49,8 @@ impl Dialler {
     ) -> Result<Infallible> {
         let (mut alarm, mut next_check) = (Alarm::new()?, clock::now() + FIRST_CHECK);
         let (mut silence, mut new_path) = (Duration::ZERO, pin!(Fuse::terminated()));
-        // Since both links were last known to pass. With jobs at stake, the job link must show that.
+        // Since both links were last known to pass. With jobs at stake, each must deliver what it
+        // was given: hearing the router does not end TCP's back-off in the other direction.
         let (mut doubt, mut receipt) = (Duration::ZERO, pin!(Fuse::terminated()));
         let mut is_relay = false;
         loop {
@@ -98,7 +99,7 @@ impl Dialler {
                     }
                     let is_in_doubt = silence == DOUBT_AFTER || is_hushed && doubt >= DOUBT_AFTER;
                     if has_jobs && is_in_doubt && receipt.is_terminated() {
-                        receipt.set(jobs.delivered().fuse());
+                        receipt.set(join(jobs.delivered(), sender.delivered()).map(drop).fuse());
                     }
                     let left = DEAD_AFTER.saturating_sub(doubt);
                     let may_be_dead = has_jobs || silence >= DOUBT_AFTER && !is_only_slow;
