@@ -77,3 +77,11 @@ None came back in 40 runs each on starved cores or with slow syncs, apart from t
 | An odd worker is named | `redefine` waited for all nodes, then for its own disk, and then looked again. A worker that joined just then had not yet confirmed, so the command exited with 1 | The look that ends the wait is the result. A unit test has that order |
 | Cells fill gradually | A router that hears no other cell for 2.5 s takes the fleet to be idle, and fills at once | The test starts the worker once the routers have heard the others. Its second reader objected that this steps round a real bug, which now has the expected failure `unheard_fleet_fills_at_once` |
 | A load report's outage | The test took five steady seconds for the timed step, which a slow warm-up can show too | It waits for `load` to say that it has warmed up |
+
+## Two more, from a full run on a quiet machine
+
+**A bridge trusted a link that passed only one way.** `test_streams_outlast_a_cut_that_follows_a_short_delay` failed once. With 48 copies at once it failed 4 of 24 times, and as often on c23b8d98.
+In the two failures that we read, streams went on as the cut ended, and were ended as `engine_lost` three seconds later, when the router had heard nothing on the other link for ten. The bridge asked only its job link for a receipt, and took any word from the router as proof of the other. But hearing a peer does not end TCP's back-off for what one has sent to it.
+Now both links must deliver, or the bridge links again. The same test then passed 48 of 48 times.
+
+**Scripted engines used `select`,** which fails from descriptor 1,024 on. Grouping the tests changed their order, and one process had that many open by then. They use `poll` now. We did not find which test leaves its files open.

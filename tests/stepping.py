@@ -1,12 +1,11 @@
 """A scripted vLLM with one scheduler, whose gauges move only as a step ends."""
 
 import queue
-import select
 import threading
 import time
 from types import SimpleNamespace
 
-from engine import Engine
+from engine import Engine, is_readable
 
 
 class Stepping(Engine):
@@ -70,7 +69,7 @@ class Stepping(Engine):
             if is_streamed:
                 handler.open_stream()
             while due:
-                if select.select([handler.connection], [], [], 0)[0] or not self.is_running:
+                if is_readable(handler.connection) or not self.is_running:
                     raise ConnectionResetError
                 try:
                     index, made = job.out.get(timeout=0.05)

@@ -1,12 +1,12 @@
 """Batches of embeddings and rankings, and infills with several answers."""
 
 import json
-import select
 import threading
 import time
 
 import pytest
 from cluster import eventually
+from engine import is_readable
 from fleet import ask, status_of
 from test_tasks import REPLIES, Serving, send, serve
 
@@ -32,7 +32,7 @@ class Pooling(Serving):
             return handler.reply({"error": {"message": "over the maximum context length"}}, 400)
         if handler.path in self.paths:
             with rank.computing:
-                while lengths and not select.select([handler.connection], [], [], 0)[0]:
+                while lengths and not is_readable(handler.connection):
                     length, rank.waiting = lengths.pop(), set(range(len(lengths)))
                     time.sleep(length / self.pace)
                     self.stepped(length)
@@ -64,7 +64,7 @@ def test_an_embedder_that_is_busy_as_its_bridge_starts_serves_once_it_is_idle(no
         if "completions" not in handler.path:
             return Serving.on_request(engine, handler, body)
         if not asked.is_set():
-            select.select([handler.connection], [], [], 5)
+            is_readable(handler.connection, 5)
             asked.set()
         return handler.reply({"error": {"code": 500, "message": "no logits"}}, 500)
 

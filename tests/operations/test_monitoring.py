@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import select
 import signal
 import subprocess
 import time
@@ -12,6 +11,7 @@ from pathlib import Path
 import pytest
 from clients import prompt_of, quillpath
 from cluster import eventually, up
+from engine import is_readable
 from fleet import ask, live_at, status_of
 
 
@@ -180,7 +180,7 @@ def watcher_of(node):
 
 
 def has_ended(pidfd):
-    return bool(select.select([pidfd], [], [], 0)[0])
+    return is_readable(pidfd)
 
 
 def test_a_watcher_ends_with_its_node_and_a_node_does_without_its_watcher(nodes):
