@@ -85,3 +85,5 @@ In the two failures that we read, streams went on as the cut ended, and were end
 Now both links must deliver, or the bridge links again. The same test then passed 48 of 48 times.
 
 **Scripted engines used `select`,** which fails from descriptor 1,024 on. Grouping the tests changed their order, and one process had that many open by then. They use `poll` now. We did not find which test leaves its files open.
+
+The next run failed `test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind` once. The answer was right, but came from the engine that the test had not prepared to fail. The test sent its prompt again at once, while credit is promised only after a second, so it now waits that long. That cause is inferred, and was not reproduced.

@@ -168,6 +168,8 @@ def test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind(nodes, fa
         assert ask(router, path="/v1/responses", **asked).status == 200
         if struck.seen:
             break
+    # Credit is promised only after a second.
+    time.sleep(1)
     struck.on_request, struck.seen, other.seen = fail, [], []
     answer = ask(router, path="/v1/responses", **asked)
     assert struck.seen and answer.status == 200, answer.body
