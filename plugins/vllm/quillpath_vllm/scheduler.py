@@ -23,7 +23,7 @@ log = logging.getLogger("vllm.quillpath")
 
 # The newest protocol that this speaks, and the oldest. The bridge's protocol.rs has the rules.
 PROTOCOL, REQUIRES, LOOKAHEAD_REQUIRES = 4, 3, 4
-RELEASE = "0.2.0"
+RELEASE = "0.3.0"
 # A bridge offers each piece within 6 s. One that has not is frozen, and the rest is computed.
 PATIENCE_S = 6.5
 # The engine may evict what was loaded before the request gets its turn, and then asks again.
