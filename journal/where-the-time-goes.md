@@ -333,3 +333,8 @@ bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/
 - Keep no cores awake, and do not start again to be rid of a starved machine. Another takes its place.
 - Expect tokens' ages to be close. The sound generators had 0.2 to 0.3% old tokens, and each starved one added up to 0.4%.
 - Expect 35 to 40 packets a chat, and about 1,000 tokens copied from peers. Several thousand would mean that conversations are not staying with their routers.
+
+## 0.3.0
+
+**The question.** Do a third fewer packets, and passing load on to all routers, let the last run's fleet sustain 40,000 a second? One machine cannot say, since it has no tunnels and cannot carry a tenth of the rate.
+We keep that fleet's numbers of machines, and use the static, profile-guided build that is released.
