@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
@@ -123,8 +124,10 @@ class Watch:
 
     @contextlib.asynccontextmanager
     async def following(self, marker: Marker, period: float) -> AsyncIterator[None]:
-        """Samples every router, and each holder from when it is first named."""
+        """Samples every router, and each holder from when it is first named. A store can evict a
+        chunk and be sent it again within a period, so it is also sampled as it loses credit."""
         polls: dict[str, asyncio.Task[None]] = {}
+        is_due: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
 
         def include(node: str) -> None:
             if node in self.nodes and node not in polls:
@@ -134,7 +137,9 @@ class Watch:
             # A bridge knows only its mirror, so the engine is asked wherever its salt is known.
             of_engine = node == marker.worker and bool(marker.engine_salt)
             question = self.question(marker, of_engine)
+            credited: set[tuple[str, int, int]] = set()
             while True:
+                is_due[node].clear()
                 row: Row = {"marker": marker.name, "nature": marker.nature, "node": node}
                 row["asked"] = time.time()
                 row |= await self.explain(node, question, of_engine) | {"answered": time.time()}
@@ -142,10 +147,15 @@ class Watch:
                 if self.nodes[node].role != "router":
                     self.recorder.write("holding", role=self.nodes[node].role, **row)
                     # A prefix that the whole fleet holds must not cost more than one on a few.
-                    await asyncio.sleep(period * max(1, len(polls) / 8))
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(period * max(1, len(polls) / 8)):
+                            await is_due[node].wait()
                     continue
                 if row["ranges"] is not None:
                     self.recorder.write("credit", **row)
+                    withdrawn, credited = credited - set(row["ranges"]), set(row["ranges"])
+                    for store in {holder for holder, _, _ in withdrawn} & set(self.named("store")):
+                        is_due[store].set()
                 for holder, _, _ in row["ranges"] or []:
                     marker.last_credited = row["asked"]
                     include(holder)
