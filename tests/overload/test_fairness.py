@@ -50,6 +50,26 @@ def test_a_quiet_tenant_gets_the_reserve_whichever_router_filled_the_rest(nodes,
     promise(answer.status == 200, answer.body)
 
 
+@known_bug("long_prompt_exceeds_reserve")
+def test_a_quiet_tenants_long_prompt_fits_beside_long_answers_on_a_small_worker(nodes, pool):
+    """The reserve is 1,538 blocks, and the prompt needs 2,250."""
+    nodes.list_tenants("heavy", "quiet")
+    router, begun = nodes.router(), set()
+    nodes.worker("--blocks-per-worker", 20_000, "--speed", 10, "--decode-tokens-per-s", 0.1)
+    nodes.ready()
+
+    def hold(seed):
+        note = {"stream": True, "on_event": lambda _: begun.add(seed)}
+        return ask(router, prompt_of(seed, 8000), "heavy", max_tokens=100, **note).status
+
+    held = [pool.submit(hold, seed) for seed in range(45)]
+    eventually(lambda: len(begun) + sum(it.done() for it in held) == 45, "the memory to fill")
+    assert {it.result() for it in held if it.done()} == {429}
+    answer = ask(router, prompt_of("quiet", 36_000), "quiet", max_tokens=1)
+    nodes.close()
+    promise(answer.status == 200, answer.body)
+
+
 def test_a_tenant_that_keeps_to_one_router_gets_as_much_as_one_that_uses_all(nodes):
     nodes.list_tenants("spread", "sticky")
     routers, _ = [nodes.router() for _ in range(5)], nodes.worker()
