@@ -85,3 +85,32 @@ def test_the_program_its_nodes_and_the_plug_in_have_one_number(nodes):
     assert [it["version"] for it in router.call("/status").json()["nodes"]] == [version] * 2
     shown = f"{version} on every node"
     eventually(lambda: shown in quillpath("status", "--admin", router.admin).stdout, "the version")
+
+
+LOOKS_UP = """
+mod name_lookup;
+fn main() {
+    name_lookup::use_only_built_in_sources();
+    let mut found = std::net::ToSocketAddrs::to_socket_addrs("listed:80").unwrap();
+    print!("{} {}", found.next().unwrap(), std::env::home_dir().unwrap().display());
+}
+"""
+
+
+def test_a_static_binary_loads_none_of_the_hosts_plug_ins_for_names(tmp_path):
+    """The real module is in a small program, since a static build of all takes minutes."""
+    shutil.copy(ROOT / "crates/quillpath/src/name_lookup.rs", tmp_path)
+    files = {
+        "main.rs": LOOKS_UP,
+        "fatal.c": "__attribute__((constructor)) void load(void) { __builtin_trap(); }",
+        "nsswitch.conf": "hosts: fatal files\npasswd: fatal files\n",
+        "hosts": "127.0.0.7 listed\n",
+        "passwd": "root:x:0:0::/at-home:/bin/sh\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+    run(tmp_path, "rustc", "--edition=2024", "-Ctarget-feature=+crt-static", "main.rs")
+    run(tmp_path, "cc", "-shared", "-nostdlib", "-o", "libnss_fatal.so.2", "fatal.c")
+    mount = "for it in nsswitch.conf hosts passwd; do mount --bind $it /etc/$it; done"
+    script = f"{mount}; env -u HOME LD_LIBRARY_PATH=. ./main"
+    assert run(tmp_path, "unshare", "-rm", "sh", "-ec", script) == "127.0.0.7:80 /at-home"

@@ -8,6 +8,8 @@ mod drain;
 mod init;
 mod logs;
 mod migrate;
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+mod name_lookup;
 mod names;
 mod node;
 mod output;
@@ -30,6 +32,8 @@ fn main() -> ExitCode {
     // Before anything is allocated, which is before the subcommand is known.
     process::allow_huge_pages(false);
     process::keep_errors_cheap();
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    name_lookup::use_only_built_in_sources();
     quillpath_node::release::set_commit(env!("BUILT_FROM"));
     let cli = cli::Cli::read(std::env::args_os()).unwrap_or_else(|error| error.exit());
     let log = logs::start(&cli.log);
