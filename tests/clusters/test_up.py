@@ -15,7 +15,7 @@ from urllib.request import urlopen
 import pytest
 from clients import complete, expected, prompt_of, quillpath, sources, text_of
 from cluster import binary, eventually, request, up
-from fleet import known_bug, promise
+from fleet import promise
 
 SMALL = ["--profile", "light", "--workers", 2, "--store-blocks", 10_000]
 
@@ -146,7 +146,6 @@ def test_a_busy_port_or_folder_is_named(tmp_path):
         assert nodes_in(tmp_path) == nodes
 
 
-@known_bug("up_picks_another_ups_fixed_port")
 def test_a_port_that_another_up_picked_is_refused_while_its_node_is_down(tmp_path):
     with launched(command(tmp_path / "first")):
         node = nodes_in(tmp_path / "first")[-1]

@@ -58,6 +58,7 @@ pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> Strin
         }
         Stage::Joined => format!("{url} has {model}, and is being tried or is down"),
         Stage::Awaited => format!("{url} does not answer as an engine yet: {problem}"),
+        Stage::Unfit if !model.is_empty() => format!("{url} is misconfigured: {problem}"),
         Stage::Unfit => format!("{url} cannot be served: {problem}"),
     })
 }

@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::RangeInclusive;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixListener};
 
 use anyhow::{Context, bail, ensure};
 
@@ -20,13 +20,15 @@ const EPHEMERAL_RANGE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 pub struct Ports {
     ip: IpAddr,
     claims: Vec<UnixListener>,
+    /// Each stands for the claims on all ports of a group. Others can look for it without taking it.
+    whole_groups: Vec<UnixDatagram>,
     fixed: Vec<u16>,
 }
 
 impl Ports {
     /// For nodes that listen on `ip`, or on loopback.
     pub fn new(ip: IpAddr) -> Self {
-        Self { ip, claims: Vec::new(), fixed: Vec::new() }
+        Self { ip, claims: Vec::new(), whole_groups: Vec::new(), fixed: Vec::new() }
     }
 
     /// Takes exactly the `count` ports from `first` on.
@@ -35,7 +37,7 @@ impl Ports {
         ensure!(ports.len() == count, "--port {first} leaves no room for three ports a router");
         for &port in &ports {
             ensure!(
-                self.claim(&fixed_name(port))? && self.is_free(port)?,
+                self.claim(&port_name(port))? && !is_group_taken(port)? && self.is_free(port)?,
                 "port {port} is in use; choose another --port, or 0 for any"
             );
         }
@@ -54,13 +56,8 @@ impl Ports {
             if ports.len() >= count {
                 break;
             }
-            if self.claim(&format!("group-{}", group[0] / GROUP))? {
-                for &port in group {
-                    // Another `up` may have fixed it. The group's claim is the one that we keep.
-                    if try_claim(&fixed_name(port))?.is_some() && self.is_free(port)? {
-                        ports.push(port);
-                    }
-                }
+            if self.claim(&group_name(group[0]))? {
+                ports.extend(self.pick_among(group, count - ports.len())?);
             }
         }
         if ports.len() < count {
@@ -70,7 +67,27 @@ impl Ports {
             );
         }
         ports.sort_unstable();
-        ports.truncate(count);
+        Ok(ports)
+    }
+
+    /// Takes up to `most` ports of a group that it has claimed. Another `up` may have fixed some.
+    fn pick_among(&mut self, group: &[u16], most: usize) -> anyhow::Result<Vec<u16>> {
+        let (mut ports, mut claims) = (Vec::new(), Vec::new());
+        for &port in group {
+            if ports.len() < most
+                && let Some(claim) = try_claim(&port_name(port))?
+                && self.is_free(port)?
+            {
+                ports.push(port);
+                claims.push(claim);
+            }
+        }
+        if ports.len() == usize::from(GROUP) {
+            let whole = UnixDatagram::bind_addr(&whole_address(group[0])?);
+            self.whole_groups.push(whole.context("cannot claim ports")?);
+        } else {
+            self.claims.extend(claims);
+        }
         Ok(ports)
     }
 
@@ -92,13 +109,29 @@ impl Ports {
     }
 }
 
-fn fixed_name(port: u16) -> String {
+fn port_name(port: u16) -> String {
     format!("port-{port}")
 }
 
+fn group_name(port: u16) -> String {
+    format!("group-{}", port / GROUP)
+}
+
+fn address(name: &str) -> std::io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("quillpath-{name}"))
+}
+
+fn whole_address(port: u16) -> std::io::Result<SocketAddr> {
+    address(&format!("whole-{}", group_name(port)))
+}
+
+/// Whether an `up` has picked every port of this one's group. Claim the port before asking.
+fn is_group_taken(port: u16) -> anyhow::Result<bool> {
+    Ok(UnixDatagram::unbound()?.connect_addr(&whole_address(port)?).is_ok())
+}
+
 fn try_claim(name: &str) -> anyhow::Result<Option<UnixListener>> {
-    let address = SocketAddr::from_abstract_name(format!("quillpath-{name}"))?;
-    match UnixListener::bind_addr(&address) {
+    match UnixListener::bind_addr(&address(name)?) {
         Ok(claim) => Ok(Some(claim)),
         Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(None),
         Err(error) => Err(error).context("cannot claim ports"),
@@ -142,6 +175,14 @@ mod tests {
         let port = (9_100..10_000).find(|&port| first.fix(port, 1).is_ok()).unwrap();
         let error = ports().pick(port..=port, 1).unwrap_err();
         assert!(error.to_string().contains("has 0 free"), "{error}");
+    }
+
+    #[test]
+    fn no_port_that_one_launcher_picked_can_be_fixed_by_another_while_nothing_listens() {
+        let mut first = ports();
+        let picked = first.pick(default_range(), 40).unwrap();
+        assert!(!first.whole_groups.is_empty() && first.claims.len() < 40);
+        assert!(picked.iter().all(|&port| ports().fix(port, 1).is_err()));
     }
 
     #[test]

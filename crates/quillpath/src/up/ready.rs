@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use quillpath_bridge::Standing;
+use quillpath_bridge::{Stage, Standing};
 use quillpath_cells::CellState;
 use quillpath_load::{AdminClient, printable};
 use quillpath_router::admin::Redefine;
@@ -68,7 +68,7 @@ async fn wait_for_cluster(
         watch.until(worker, || client.post(&router.admin, "/redefine", &order)).await?;
     }
     let bridge = holders.iter().find(|node| node.role == Role::Bridge);
-    let engines = match bridge {
+    let mut engines = match bridge {
         Some(bridge) => engines::wait(client, bridge, watch.limit).await?,
         None => Vec::new(),
     };
@@ -81,7 +81,7 @@ async fn wait_for_cluster(
     if bridge.is_some() {
         for router in routers {
             watch.until(router, || check_engines(router, client)).await?;
-            ensure_some_fits(router, client).await?;
+            find_misfits(router, client, &mut engines).await?;
         }
     }
     Ok(engines)
@@ -155,10 +155,24 @@ async fn check_engines(router: &Node, client: &AdminClient) -> anyhow::Result<()
     Ok(())
 }
 
-async fn ensure_some_fits(router: &Node, client: &AdminClient) -> anyhow::Result<()> {
+/// Marks the engines that are misconfigured, which only routers know. Fails if all are.
+async fn find_misfits(
+    router: &Node,
+    client: &AdminClient,
+    engines: &mut [Standing],
+) -> anyhow::Result<()> {
     let status = router_status(client, &router.admin).await?;
-    let mut engines = status.nodes.iter().filter(|it| it.role == "worker");
-    let is_any_used = engines.any(|it| !status.misconfigured.contains_key(&it.name));
+    for engine in engines {
+        // A data-parallel rank adds its number to its engine's name.
+        let is_its = |worker: &str| {
+            worker.strip_prefix(&engine.name).is_some_and(|it| it.is_empty() || it.starts_with('.'))
+        };
+        if let Some((_, problem)) = status.misconfigured.iter().find(|it| is_its(it.0)) {
+            (engine.state, engine.problem) = (Stage::Unfit, Some(problem.clone()));
+        }
+    }
+    let mut workers = status.nodes.iter().filter(|it| it.role == "worker");
+    let is_any_used = workers.any(|it| !status.misconfigured.contains_key(&it.name));
     for (worker, problem) in status.misconfigured {
         tracing::warn!("{}", printable(&format!("{worker} is misconfigured: {problem}")));
     }
