@@ -1,4 +1,4 @@
-"""Open bugs in engines' records, and in what `up` says of engines."""
+"""Engines' records beside lost routers, and what `up` says of engines."""
 
 import contextlib
 import itertools
@@ -48,7 +48,7 @@ def test_a_forgotten_router_holds_up_no_engine(nodes, is_gone):
     promise(answer.status == 200, answer.body)
 
 
-@beside_control("is_frozen", False, True, known_bug("silent_router_is_not_named"))
+@pytest.mark.parametrize("is_frozen", [False, True])
 def test_first_requests_beside_a_silent_router_learn_its_name(nodes, pool, is_frozen):
     router, other = two_routers(nodes, "acme")
     with other.paused() if is_frozen else contextlib.nullcontext(other.kill()):
@@ -57,7 +57,7 @@ def test_first_requests_beside_a_silent_router_learn_its_name(nodes, pool, is_fr
     promise(all(it.status == 200 or other.listen in it.body for it in answers))
 
 
-@beside_control("window", 2048, 1024, known_bug("up_says_turned_away_engine_serves"))
+@pytest.mark.parametrize("window", [2048, 1024])
 def test_up_does_not_say_that_a_turned_away_engine_serves_beside_another(nodes, window):
     def summary(*engines):
         flags = ["--dir", nodes.folder / "up", "--port=0", "--engines", urls(*engines)]

@@ -14,6 +14,7 @@ use quillpath_core::ledger::{Keeper, Kept};
 use quillpath_core::task::Task;
 use quillpath_core::wire::{FromRouter, ToRouter};
 use quillpath_engine::Sharing;
+use quillpath_node::clock::now;
 use quillpath_node::ledger::unix_time;
 use tokio::net::lookup_host;
 use tokio::time::{sleep, timeout};
@@ -76,15 +77,20 @@ impl Bridge {
 
     /// Succeeds once the record covers `kept` on a router's disk, or has gained something else.
     async fn save_record(&self, kept: Kept) -> Result<(), Barred> {
-        let _alone = self.saving.lock().await;
+        let came = now();
+        let mut last_silent = self.saving.lock().await;
         let engine = self.facts().isolation.engine();
         let latest = || self.uplink.ledger().get().members.keeper(engine);
         let known = latest();
         if self.state.lock().saved.vouches_for(&known, kept) {
             return Ok(());
         } else if !known.kept().covers(kept) {
-            let answers = self.trade_with_all(engine, &known).await;
-            if let Some(at) = answers.iter().position(Option::is_none) {
+            // All who waited for a try share its failure, or each would wait for one of its own.
+            if last_silent.is_none_or(|(ended, _)| ended <= came) {
+                let answers = self.trade_with_all(engine, &known).await;
+                *last_silent = answers.iter().position(Option::is_none).map(|at| (now(), at));
+            }
+            if let Some((_, at)) = *last_silent {
                 let router = &self.args.holder.routers[at];
                 return Err(Barred::Unrecorded(format!("the router {router} does not answer")));
             } else if latest().kept() != known.kept() {

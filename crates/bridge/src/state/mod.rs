@@ -50,8 +50,9 @@ pub struct Bridge {
     pub network: Network,
     /// What every bridge of its group tells routers that it is.
     shared_id: Option<u32>,
-    /// Held while the engine's record is being saved.
-    pub saving: tokio::sync::Mutex<()>,
+    /// Held while the engine's record is being saved. It has when the last try ended and which entry
+    /// of `--routers` did not answer, if it failed for that.
+    pub saving: tokio::sync::Mutex<Option<(Time, usize)>>,
     process: Process,
     pub mover: Option<Arc<Mover>>,
     pub state: Mutex<State>,
