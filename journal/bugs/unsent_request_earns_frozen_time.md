@@ -1,4 +1,4 @@
-# A request that was never sent earns its engine's freeze (partly open)
+# A request that was never sent earns its engine's freeze
 
 **Found by** an independent test (by a model).
 
@@ -20,6 +20,8 @@
 | 8.5 s | Answered at 10.6 s | 429 at 9.3 s |
 | Twice 6 s | Answered at 13.3 s | 429 at 9.3 s |
 
-**Open.** The wait stays in `own`, so the job's first real block still proves it, and slices wait in the same place. A second independent test (by a model) showed both on scripted engines (`unsent_wait_is_proven_by_first_block`). Prompts of 2.3 to 3.1 s were answered at 10.7 to 12.2 s, where 0.2.0 refuses in time, and sliced ones at up to 13.3 s. It did not show on live vLLM in 7 tries. The queue would have to be told when each turn really is sent, which was not tried.
+**What that left.** The wait stayed in `own`, so the job's first real block still proved it, and slices wait in the same place. A second independent test (by a model) showed both on scripted engines (`unsent_wait_is_proven_by_first_block`). Prompts of 2.3 to 3.1 s were answered at 10.7 to 12.2 s, where 0.2.0 refuses in time, and sliced ones at up to 13.3 s. It did not show on live vLLM in 7 tries.
 
-**Test.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent`, which has a given clock and fails without the fix. The test after it is expected to fail.
+**Second fix.** The bridge now tells the queue when it sends each turn, a slice or the request itself. Until then the turn is not being computed, so neither its job nor those that wait for its blocks earn any time. If the engine stalls meanwhile, the job is advised to move like any other that has not reached it, and is not blamed.
+
+**Tests.** `a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent` and the two after it, which have a given clock. The second test's scripts were not run again.

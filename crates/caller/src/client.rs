@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Reply;
 use crate::framing::Framing;
+use crate::in_use::Listed;
 
 /// vLLM closes a connection that is idle for 5 s, and a request could cross with that.
 const IDLE_TIME: Duration = Duration::from_secs(3);
@@ -142,6 +143,7 @@ impl Client {
     /// The request's URI is a path. Dropping the future closes the connection.
     pub async fn send(&self, request: Request<impl Buf>) -> Result<Response<Reply>, Unanswered> {
         let mut socket = self.connect().await.map_err(Unanswered::Unreached)?;
+        let listed = Listed::new(&socket);
         let has_body = request.body().has_remaining();
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());
         let ((reader, mut writer), mut is_sent) = (socket.split(), false);
@@ -160,6 +162,7 @@ impl Client {
         // A server that has not read a body may take it for a request, and quote it to the next.
         let is_read = is_sent && (head.status().is_success() || !has_body || self.0.is_routers);
         let home = (is_read && stays_open).then(|| self.clone());
+        drop(listed);
         let reply = Reply::new(socket, framing(&head).ok_or(Unanswered::Garbled)?, early, home)?;
         Ok(head.map(|()| reply))
     }

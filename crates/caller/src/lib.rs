@@ -6,8 +6,10 @@
 mod client;
 mod events;
 mod framing;
+mod in_use;
 mod reply;
 
 pub use self::client::{Client, Unanswered, dial};
 pub use self::events::{Event, Events, MAX_REPLY_BYTES, data_event};
+pub use self::in_use::InUse;
 pub use self::reply::Reply;

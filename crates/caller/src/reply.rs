@@ -9,6 +9,7 @@ use tokio::net::TcpStream;
 
 use crate::Client;
 use crate::framing::Framing;
+use crate::in_use::Listed;
 
 /// A quiet socket still wakes its reader once it has so much.
 const LOW_WATER_BYTES: usize = 32 << 10;
@@ -17,6 +18,7 @@ const READ_BYTES: [usize; 2] = [2 << 10, 1 << 20];
 
 /// Dropping it before its end closes the connection, which stops the engine's work.
 pub struct Reply {
+    listed: Option<Listed>,
     /// Until the end has been read.
     socket: Option<TcpStream>,
     framing: Framing,
@@ -44,7 +46,8 @@ impl Reply {
         mut early: Vec<u8>,
         home: Option<Client>,
     ) -> io::Result<Self> {
-        let mut it = Self { socket: Some(socket), framing, early: vec![], home, is_quiet: false };
+        let (listed, socket) = (Listed::new(&socket), Some(socket));
+        let mut it = Self { listed, socket, framing, early: vec![], home, is_quiet: false };
         it.take(&mut early, 0)?;
         Ok(Self { early, ..it })
     }
@@ -78,6 +81,7 @@ impl Reply {
         self.framing.strip(bytes, from)?;
         if self.framing.has_ended() {
             self.set_quiet(false)?;
+            self.listed = None;
             let home = self.home.take().filter(|_| self.framing == Framing::Ended);
             home.zip(self.socket.take()).into_iter().for_each(|(home, socket)| home.keep(socket));
         }

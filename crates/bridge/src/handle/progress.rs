@@ -1,11 +1,13 @@
 //! Telling a job's router how it stands, and when it had better go elsewhere.
 
 use anyhow::ensure;
+use quillpath_caller::InUse;
 use quillpath_core::Time;
 use quillpath_core::wire::Leg;
 use quillpath_core::wire::{PROGRESS_INTERVAL, Update};
 use quillpath_engine::{Advice, WHOLE_PATIENCE};
 use quillpath_node::clock::now;
+use quillpath_node::link::unanswered_for;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -17,19 +19,23 @@ use crate::timing::{TICK, next_multiple};
 const STREAM_PATIENCE: Duration = Duration::from_secs(9);
 /// An engine that stood still with its bridge may wake so much later, however young its answers are.
 const WAKING_PATIENCE: Duration = Duration::from_secs(3);
+/// A connection that is unanswered for so long, while the engine answers on others, seems dropped.
+/// Two of the kernel's probes have been lost by then. After as long again it is given up.
+const DROPPED: Duration = Duration::from_secs(4);
 
 impl Handle {
     /// Returns only if the engine is lost, or the job has to make way.
-    pub async fn show_progress(&self) -> anyhow::Result<Update> {
+    pub async fn show_progress(&self, connections: &InUse) -> anyhow::Result<Update> {
         let (mut is_up, mut own) = (self.bridge.is_up.subscribe(), Duration::ZERO);
         let (mut report_at, mut awaited) = (now() + PROGRESS_INTERVAL, None::<Time>);
-        let mut was_advised = false;
+        let (mut was_advised, mut dropped_since) = (false, None);
         loop {
             if *is_up.borrow() {
                 let _ = timeout(TICK.max(report_at - now()), is_up.wait_for(|is_up| !is_up)).await;
             } else {
                 sleep(awaited.map_or(TICK, |until| TICK.min(until - now()))).await;
             }
+            let is_unanswered = connections.any(|it| unanswered_for(it) > Some(DROPPED));
             let (mut state, now) = (self.bridge.state.lock(), now());
             let is_streaming = state.streaming.contains(&self.ticket);
             state.pulse.tick(now, true);
@@ -45,6 +51,12 @@ impl Handle {
                 false => own.min(WHOLE_PATIENCE),
             };
             ensure!(!state.pulse.is_lost(now, patience), "the engine stopped answering");
+            let seems_dropped = is_unanswered && state.pulse.is_answering(now);
+            dropped_since = dropped_since.or(Some(now)).filter(|_| seems_dropped);
+            ensure!(
+                dropped_since.is_none_or(|it| now - it < DROPPED),
+                "the connection was dropped"
+            );
             if is_streaming || state.pulse.is_answering(now) {
                 // The last review may be from before a pause of the bridge.
                 let State { queue, pulse, .. } = &mut *state;
@@ -70,7 +82,7 @@ impl Handle {
                 Some(Advice::AskAnother) => Some(Update::Stalled { may_be_cause: true }),
                 Some(Advice::AskOthers) => Some(Update::Stalled { may_be_cause: false }),
                 Some(Advice::Move(lag)) => Some(Update::Lagging(lag)),
-                None if is_streaming && state.seems_frozen(now) => {
+                None if seems_dropped || is_streaming && state.seems_frozen(now) => {
                     Some(Update::Stalled { may_be_cause: true })
                 }
                 None => (state.queue.lag(now, self.ticket))

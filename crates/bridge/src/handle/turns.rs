@@ -52,6 +52,10 @@ impl Handle {
         self.bridge.state.lock().tries.begin(&self.relay, cached)
     }
 
+    pub fn begin_slice(&self) {
+        self.bridge.state.lock().queue.send_turn(now(), self.ticket);
+    }
+
     /// Takes the engine's count of a slice's hits, and gives what that means.
     pub fn end_slice(&self, reported: Option<u32>) -> Option<u32> {
         self.bridge.change(|state| {

@@ -12,7 +12,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use hyper::{Method, Response, StatusCode};
 use memchr::memmem;
-use quillpath_caller::Reply;
+use quillpath_caller::{InUse, Reply};
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
@@ -61,10 +61,11 @@ impl RelayJob {
 
     /// The router keeps the deadline, and cancels the job when that passes.
     pub async fn run(self, inbox: Inbox) {
+        let connections = InUse::default();
         let outcome = tokio::select! {
             biased;
-            outcome = self.serve(inbox) => outcome,
-            lost = self.show_progress() => lost,
+            outcome = connections.follow(self.serve(inbox)) => outcome,
+            lost = self.show_progress(&connections) => lost,
         };
         let last = outcome.unwrap_or_else(|error| {
             tracing::debug!("a request failed: {error:#}");
@@ -305,6 +306,7 @@ impl RelayJob {
                     ..Forecast::default()
                 });
             };
+            self.begin_slice();
             let prefix = &tokens.as_deref().unwrap_or_default()[..to as usize];
             self.announce(sliced + to.saturating_sub(cached)).await;
             let (model, params) =

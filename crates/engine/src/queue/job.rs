@@ -109,6 +109,8 @@ pub struct Running {
     /// Of the turns then in the engine, the tokens that were thought to be computed already.
     pub done_before: u32,
     pub is_long: bool,
+    /// The bridge still has it, and may be checking its engine.
+    pub is_unsent: bool,
     /// The long turns that were in the engine when it was sent. Two may leave it no share of a step.
     pub longs: usize,
     /// It may be reading from a shared tier, which takes time that is not computing.

@@ -272,6 +272,7 @@ impl Queue {
             ended_before: self.computed,
             done_before,
             is_long: remaining >= SHORT_TOKENS,
+            is_unsent: true,
             longs,
             reached: cached,
             first_seen: None,

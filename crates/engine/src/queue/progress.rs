@@ -183,7 +183,7 @@ impl Queue {
         if self.computing()(ticket, job) && silence.min(job.own) <= job.patience() {
             return None;
         }
-        Some(match job.turn {
+        Some(match job.turn.filter(|it| !it.is_unsent) {
             Some(turn) => self.blame(turn.sent, pulse),
             None => Advice::Move(LONGEST_STALL),
         })
@@ -257,13 +257,14 @@ impl Queue {
     /// wait for its blocks. An engine that lets prompts pass computes all its turns.
     fn computing(&self) -> impl Fn(Ticket, &QueuedJob) -> bool + use<> {
         let turns = self.jobs.iter().filter_map(|(&ticket, job)| Some((job.turn?, ticket)));
+        let turns = turns.filter(|(turn, _)| !turn.is_unsent);
         let running = turns.filter(|(turn, _)| !self.seats.is_full() || turn.runs);
         let oldest = running.map(|(turn, ticket)| (turn.sent, ticket)).min().map(|it| it.1);
         let chunk_hashes = oldest.map_or(Vec::new(), |it| self.jobs[&it].entry.ahead().to_vec());
         let passes = !self.seats.is_full() && self.slicing.lets_hits_pass();
         move |ticket, job| {
             Some(ticket) == oldest
-                || passes && job.turn.is_some()
+                || passes && job.turn.is_some_and(|it| !it.is_unsent)
                 || job.entry.ahead().first().is_some_and(|it| chunk_hashes.contains(it))
         }
     }

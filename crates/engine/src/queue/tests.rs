@@ -782,10 +782,21 @@ fn a_trial_after_a_freeze_earns_no_time_for_a_request_that_was_never_sent() {
 }
 
 #[test]
-#[should_panic(expected = "unsent_request_earns_frozen_time")]
 fn a_request_that_is_sent_after_a_freeze_earns_no_time_for_that() {
     let own = own_time_after_freeze(Some(7000));
-    assert!(own <= Duration::from_secs(2), "unsent_request_earns_frozen_time: {own:?}");
+    assert!(own <= Duration::from_secs(2), "{own:?}");
+}
+
+#[test]
+fn a_prompt_earns_time_only_once_its_turn_has_been_sent() {
+    let mut queue = Queue::default();
+    let ticket = queue.admit(at(0), entry("acme", 100_000)).unwrap();
+    queue.withhold(ticket);
+    queue.ready(ticket, true, true);
+    let (_, turn) = queue.next_turn(at(0), |_| false).unwrap();
+    assert!(matches!(turn, Turn::Slice { .. }));
+    queue.send_turn(at(7000), ticket);
+    assert_eq!(queue.own_time(at(8000), ticket), Duration::from_secs(1));
 }
 
 #[test]

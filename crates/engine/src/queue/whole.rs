@@ -42,9 +42,17 @@ impl Queue {
         self.jobs.entry(ticket).and_modify(|job| job.is_withheld = true);
     }
 
-    /// The request is sent now.
-    pub fn release(&mut self, now: Time, ticket: Ticket) {
+    /// A withheld job's turn is sent now. Its own time counts from then.
+    pub fn send_turn(&mut self, now: Time, ticket: Ticket) {
         self.accrue(now);
+        if let Some(turn) = self.jobs.get_mut(&ticket).and_then(|job| job.turn.as_mut()) {
+            turn.is_unsent = false;
+        }
+    }
+
+    /// The request itself is sent now.
+    pub fn release(&mut self, now: Time, ticket: Ticket) {
+        self.send_turn(now, ticket);
         let Some(job) = self.jobs.get_mut(&ticket) else { return };
         job.is_withheld = false;
         let is_whole = job.is_in_engine() && job.form.is_some_and(|it| !it.is_streamed);

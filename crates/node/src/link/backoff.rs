@@ -56,6 +56,14 @@ pub(super) fn set_option(socket: RawFd, option: libc::c_int, value: u128) -> boo
     unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, value, length) == 0 }
 }
 
+/// How long a connection has been silent, if the kernel awaits an answer to a probe or a resend.
+pub fn unanswered_for(socket: RawFd) -> Option<Duration> {
+    let info = info(socket);
+    let silence = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+    (info.tcpi_probes > 0 || info.tcpi_retransmits > 0)
+        .then(|| Duration::from_millis(silence.into()))
+}
+
 #[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
 pub(super) fn info(socket: RawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

@@ -39,7 +39,7 @@ use tracing::{info, warn};
 pub use self::direct::at_once;
 pub use quillpath_core::wire::Urgency;
 
-pub use self::backoff::resending_time;
+pub use self::backoff::{resending_time, unanswered_for};
 pub use self::bulk::{Bulk, BulkHandler, BulkPool};
 pub use self::channel::{
     Closed, Frame, InLine, MAX_BACKLOG_BYTES, Receiver, STALL_LIMIT, Sender, is_hang_up,
