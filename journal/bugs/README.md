@@ -733,7 +733,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request for several answers gets a smaller engine's 400](several_answers_refused_by_small_window.md)
 - [A prompt of exactly vLLM's window is not known to be too long](prompt_that_fills_window_is_invalid.md)
 - [A batch needs a window for the sum of its prompts](batch_needs_window_of_its_sum.md)
-- [A killed router's streams stay open in another cell (open)](killed_routers_streams_stay_open.md)
+- [A killed router's streams stay open in another cell](killed_routers_streams_stay_open.md)
 - [A bridge that starts before the last has exited bars its engine](overlapping_restart_bars_engine.md)
 - [A purge billed tokens that were still between cells](purge_bills_unsent_window.md)
 - [A body with over 256 members hid the model from the choice of a cell](many_members_hide_model.md)
@@ -757,7 +757,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A decoder was credited with a copy that nothing could hit](split_stream_credits_decoder.md)
 - [A chat killed a decoder whose prefiller rendered it shorter](uncounted_difference_kills_decoder.md)
 - [A completion with no limit was routed as if it had 16 tokens](unlimited_completion_gets_small_window.md)
-- [`up` picked a port that another `up` had been given (partly open)](up_picks_another_ups_fixed_port.md)
+- [`up` picked a port that another `up` had been given](up_picks_another_ups_fixed_port.md)
 - [A custom tool's wrapper that was encoded twice passed as its input](wrapper_encoded_twice_is_input.md)
 - [keep_after_rename_stays_cold](keep_after_rename_stays_cold.md)
 - [key_name_holds_key](key_name_holds_key.md)
@@ -941,7 +941,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A request that its home did not suit was counted twice](unfit_home_counts_request_twice.md)
 - [A failed read gave a customer its predecessor's cache](unread_roster_gives_cache_to_successor.md)
 - [unreadable_file_revokes_nothing](unreadable_file_revokes_nothing.md)
-- [A request that was never sent earns its engine's freeze (partly open)](unsent_request_earns_frozen_time.md)
+- [A request that was never sent earns its engine's freeze](unsent_request_earns_frozen_time.md)
 - [`share v2=unset` printed the share that it had ended](unset_in_cells_prints_old_share.md)
 - [A request stayed with a kind of engine that lacked its field](unsuited_request_stays_at_home.md)
 - [A certificate outside its dates replaced one that worked](unusable_renewal_replaces_good_certificate.md)
@@ -950,7 +950,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`usage` misread logs that other tools had saved](usage_misreads_log.md)
 - [A request waited for an adapter's stream beside an idle engine](waiting_shift_holds_up_requests.md)
 - [A woken bridge still said that its engine was empty](woken_bridge_still_says_emptied.md)
-- [A woken cell's slow trial gets its model refused (open)](woken_cells_slow_trial_refuses.md)
+- [A woken cell's slow trial gets its model refused](woken_cells_slow_trial_refuses.md)
 - [A fleet that woke from a pause refused another cell's model](woken_fleet_refuses_other_cells_model.md)
 - [A fleet that woke from a pause used a drained cell](woken_fleet_uses_drained_cell.md)
 - [A fleet whose bridges had also stood still refused another cell's model](woken_host_refuses_other_cells_model.md)
@@ -980,8 +980,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [vLLM's suffix speculation drafts from other tenants' answers](suffix_drafts_cross_tenants.md)
 - [Going back to an earlier secret undoes a purge that a store had missed](return_to_old_secret_undoes_purge.md)
 - [A lost router holds up an engine's record (open)](lost_router_holds_up_engines_record.md)
-- [Requests beside a frozen router are refused late, and without its name (open)](silent_router_is_not_named.md)
-- [`up` lists a turned-away engine as serving (open)](up_says_turned_away_engine_serves.md)
+- [Requests beside a frozen router are refused late, and without its name](silent_router_is_not_named.md)
+- [`up` lists a turned-away engine as serving](up_says_turned_away_engine_serves.md)
 - [No command waits for a router that only a wiped node had heard of (open)](unheard_router_is_not_awaited.md)
 - [A busy engine computed prompts that a store held](busy_engine_stops_loading.md)
 - [A live worker stayed silent at every router](workers_share_an_incarnation.md)

@@ -6,7 +6,7 @@ import time
 from cluster import eventually
 from fleet import ask, known_bug, promise, promise_soon
 from test_cell_accounts import APART
-from test_cell_relinking import begin
+from test_cell_relinking import assert_whole, begin
 
 
 def test_a_request_that_ends_while_another_cell_asks_for_its_count_makes_room(world, pool):
@@ -64,7 +64,6 @@ def test_a_client_that_moves_on_from_a_far_cell_to_a_near_one_counts_once(world,
         assert has_come.acquire(timeout=20)
 
 
-@known_bug("killed_routers_streams_stay_open")
 def test_a_client_whose_router_is_killed_can_send_again_in_its_streams_cell(world, pool):
     def send(cell):
         return ask(world[cell], [2], "acme", model="coder", max_tokens=1)
@@ -82,3 +81,35 @@ def test_a_client_whose_router_is_killed_can_send_again_in_its_streams_cell(worl
         world["a"].kill()
         promise_soon(lambda: send("b").status == 200, "room for a request", 3)
         world["a"].start().answers("/live")
+
+
+def test_a_stream_counts_again_once_its_router_is_back_in_reach(world, pool):
+    def answer(handler, body):
+        if body["prompt"] != [1]:
+            return False
+        handler.open_stream()
+        handler.say("w0 ")
+        may_end.wait(60)
+        handler.say("w1 ", "length")
+        handler.close_stream({"prompt_tokens": 1, "completion_tokens": 2})
+        return True
+
+    def send():
+        return ask(world["b"], [2], "acme", model="coder", max_tokens=1)
+
+    may_end = threading.Event()
+    world.callback(may_end.set)
+    world.start("ab", worker=None, limits={"acme": "open_requests = 1"})
+    a, b = world.cells.values()
+    a.worker()
+    b.bridge(b.engine(token_time=0, on_request=answer))
+    world.ready()
+    stream, _ = begin(world, pool, 2)
+    assert "open_requests = 1" in send().body
+    with world.cut("ab"):
+        world.proxies["a", "b"][0].reset()
+        eventually(lambda: send().status == 200, "the stream's place")
+    eventually(lambda: "open_requests = 1" in send().body, "the stream to count again")
+    may_end.set()
+    assert_whole(stream, 2)
+    eventually(lambda: send().status == 200, "the stream's end")

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_stalls import ids
 from world import cell_of
 
@@ -29,7 +29,6 @@ def test_another_cells_model_is_served_after_its_bridge_has_stood_still_too(worl
     assert [it.result().body for it in answers if it.result().status != 200] == []
 
 
-@known_bug("woken_cells_slow_trial_refuses")
 def test_another_cells_model_is_served_though_its_woken_bridges_trial_is_slow(world):
     def send():
         return ask(world["a"], [1], "acme", model="other", max_tokens=2)

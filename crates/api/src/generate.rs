@@ -396,7 +396,10 @@ impl<B: Backend> Service<B> {
             tally.permits.push(permit);
         }
         let is_admitted = !tally.permits.is_empty();
-        head.visit.iter().for_each(|visit| visit.note(|it| it.spent.is_admitted = is_admitted));
+        if let Some(visit) = &head.visit {
+            visit.note(|it| it.spent.is_admitted = is_admitted);
+            visit.reach.tie(&tally.permits);
+        }
         limits::standing(&judged, head.dialect)
     }
 

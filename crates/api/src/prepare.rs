@@ -297,8 +297,12 @@ fn dialect(catalog: Option<Arc<Catalog>>) -> Dialect {
 
 /// Holds a request at a router that has just started, until `is_over`.
 pub async fn hold(since: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
+    hold_until(since + READY_WAIT, is_over).await
+}
+
+pub async fn hold_until(limit: Instant, is_over: impl Fn() -> bool) -> Result<(), ApiError> {
     while !is_over() {
-        if since.elapsed() >= READY_WAIT {
+        if Instant::now() >= limit {
             return Err(RefusalKind::NotReady.into());
         }
         // At random, so that the requests do not all go on at once.

@@ -14,6 +14,7 @@ mod listening;
 mod load;
 mod peers;
 mod policy;
+mod reach;
 mod replying;
 mod review;
 mod seeking;
@@ -47,6 +48,7 @@ use self::limits::Accounts;
 pub use self::link::{Call, Heartbeat, WINDOW_BYTES};
 use self::policy::heat::Heat;
 use self::policy::places::Places;
+pub use self::reach::Reach;
 use self::replying::KeptReplies;
 use self::review::{State, View};
 pub use self::status::{CellState, CellStatus};
@@ -73,8 +75,7 @@ pub struct Survey {
 
 /// Answers a request in this cell. Dropping the reply cancels it. The flag is set before that if the
 /// router that asked has been lost.
-type Answerer =
-    Box<dyn Fn(Forwarded, Arc<AtomicBool>) -> BoxStream<'static, ReplyPart> + Send + Sync>;
+type Answerer = Box<dyn Fn(Forwarded, Arc<Reach>) -> BoxStream<'static, ReplyPart> + Send + Sync>;
 
 pub struct Cells {
     me: CellRouter,
@@ -182,10 +183,7 @@ impl Cells {
     /// Takes other routers' requests from now on.
     pub fn answer_with(
         &self,
-        answer: impl Fn(Forwarded, Arc<AtomicBool>) -> BoxStream<'static, ReplyPart>
-        + Send
-        + Sync
-        + 'static,
+        answer: impl Fn(Forwarded, Arc<Reach>) -> BoxStream<'static, ReplyPart> + Send + Sync + 'static,
     ) {
         self.answerer.get_or_init(|| Box::new(answer));
     }
@@ -211,5 +209,10 @@ impl Cells {
     /// Whether it also knows enough to choose homes.
     pub fn knows_homes(&self) -> bool {
         self.is_informed() && !self.view.read().awaits_homes
+    }
+
+    /// Whether the only engines with this name may still be on trial after a pause.
+    pub fn awaits(&self, name: &str) -> bool {
+        self.view.read().awaited_names.contains(name)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -20,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::Cells;
 use crate::link::LedgerFeed;
+use crate::reach::Reach;
 use crate::replying::{Caller, Receipt, pass_on};
 
 /// A reading of this router's clock, and the other's in the message that came most quickly.
@@ -149,9 +149,11 @@ impl Cells {
         let (cells, outlet, came) = (self.clone(), caller.open(id), clock::now());
         let answering = async move {
             request.age += clock::now() - came;
-            let is_cut_off = Arc::<AtomicBool>::default();
-            let mut reply = cells.reply_to(request, is_cut_off.clone());
-            is_cut_off.store(pass_on(&mut reply, outlet, &cells.kept).await.is_none(), Relaxed);
+            let reach = Arc::<Reach>::default();
+            let mut reply = cells.reply_to(request, reach.clone());
+            if pass_on(&mut reply, outlet, &cells.kept, &reach).await.is_none() {
+                reach.cut_off();
+            }
         };
         self.guests.spawn_on(answering, &cores::next().unwrap_or_else(Handle::current));
     }
@@ -159,12 +161,12 @@ impl Cells {
     fn reply_to(
         self: &Arc<Self>,
         request: Forwarded,
-        is_cut_off: Arc<AtomicBool>,
+        reach: Arc<Reach>,
     ) -> BoxStream<'static, ReplyPart> {
         let reply = match self.answerer.get() {
             _ if self.guests.is_closed() => None,
             _ if request.cell != self.me.cell => self.call(request, None).map(StreamExt::boxed),
-            answer => answer.map(|answer| answer(request, is_cut_off)),
+            answer => answer.map(|answer| answer(request, reach)),
         };
         reply.unwrap_or_else(|| stream::empty().boxed())
     }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -18,9 +19,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::link::{LONGEST_CUT, WINDOW_BYTES, is_final};
+use crate::reach::Reach;
 
 /// Replies wait while the link is this far behind, so that pulses do not queue for long.
 const BACKLOG_BYTES: usize = 1 << 20;
+/// A router that lives has dialled again within this time, unless the network fails.
+const REDIAL_TIME: Duration = Duration::from_millis(500);
 
 /// The router at the other end of a link, and its open requests.
 pub struct Caller {
@@ -136,6 +140,17 @@ impl<'a> Kept<'a> {
         self.parts.iter().for_each(|(_, part)| outlet.send(part.clone()));
         Some((outlet, taken))
     }
+
+    /// The same once the last link has closed. The caller may be dead, and its client sending again.
+    async fn outlast_cut(&mut self, reach: &Reach) -> Option<(Outlet, u64)> {
+        if let Ok(resumed) = timeout(REDIAL_TIME, self.resumed()).await {
+            return resumed;
+        }
+        reach.places().iter().for_each(|it| it.vacate());
+        let resumed = timeout(LONGEST_CUT - REDIAL_TIME, self.resumed()).await.ok()??;
+        reach.places().iter().for_each(|it| it.retake());
+        Some(resumed)
+    }
 }
 
 impl Drop for Kept<'_> {
@@ -172,6 +187,7 @@ pub async fn pass_on(
     reply: &mut BoxStream<'_, ReplyPart>,
     outlet: Outlet,
     all: &KeptReplies,
+    reach: &Reach,
 ) -> Option<()> {
     let mut delivery = Delivery { outlet, kept: None, sent: 0, taken: 0 };
     let (mut next, mut is_over) = (None, false);
@@ -190,10 +206,7 @@ pub async fn pass_on(
                     kept.iter_mut().for_each(|kept| kept.forget(*taken));
                 }
                 Some(Receipt::Cancel) => break,
-                None => {
-                    let resumed = Box::pin(timeout(LONGEST_CUT, kept.as_mut()?.resumed()));
-                    (*outlet, *taken) = resumed.await.ok()??;
-                }
+                None => (*outlet, *taken) = Box::pin(kept.as_mut()?.outlast_cut(reach)).await?,
             },
             () = async {
                 if next.is_none() {

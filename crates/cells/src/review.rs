@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use quillpath_core::Time;
 use quillpath_core::ledger::Membership;
 use quillpath_core::names::{Access, Names};
 use quillpath_core::wire::{CellModel, CellProfile, CellRouter, Course, Incarnation, Pulse};
+use quillpath_core::{DEADLINE, Time};
 use quillpath_node::{clock, cores};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -27,6 +27,8 @@ use crate::{CellArgs, CellState, Cells, SILENCE, SoundBridge, Survey, TICK};
 const VIEW_PAUSE: Duration = Duration::from_millis(20);
 /// How long a router that starts or wakes waits for routers that neither answer nor refuse.
 const INFORMING_TIME: Duration = Duration::from_millis(2500);
+/// How long it awaits a name that only another cell served before they both stood still.
+const TRIAL_TIME: Duration = DEADLINE;
 /// A fleet that has had no request for this long has no conversations worth keeping in place.
 const IDLE: Duration = Duration::from_secs(3600);
 
@@ -53,6 +55,8 @@ pub struct State {
     has_stood_still: bool,
     /// Each cell with each model that it serves. A pause, and the waking after it, remove none.
     served: HashSet<(Arc<str>, Arc<str>)>,
+    /// Those of the other cells that took requests, as of before any recent pause.
+    before_pause: Vec<Arc<CellProfile>>,
     /// When this router started or woke, unless it has been informed since.
     woke_at: Option<Time>,
 }
@@ -80,6 +84,8 @@ pub struct View {
     pub lacks_names: bool,
     /// This router has just woken, and a cell that takes no requests yet may be waking too.
     pub awaits_homes: bool,
+    /// It has lately woken, and no cell serves these yet, though one that it hears did before.
+    pub awaited_names: HashSet<Arc<str>>,
     /// The links that answer, to this cell's routers and to all others.
     pub siblings: Vec<Arc<Link>>,
     pub foreign: Vec<Arc<Link>>,
@@ -141,6 +147,7 @@ impl State {
             awake_since: now,
             has_stood_still: false,
             served: HashSet::default(),
+            before_pause: Vec::new(),
             logged,
             used_at,
             reviewed_at,
@@ -167,6 +174,24 @@ impl State {
                     || self.served.difference(&served).any(|it| it.0 == *cell)
             })
     }
+
+    fn awaited_names(&mut self, view: &View, now: Time) -> HashSet<Arc<str>> {
+        let profiles = view.map.sites.iter().map(|it| &it.profile);
+        let has_just_woken = self.has_stood_still && now - self.awake_since < TRIAL_TIME;
+        if now - self.reviewed_at < SILENCE && !has_just_woken {
+            let others = profiles.filter(|it| it.router.cell != self.profile.router.cell);
+            self.before_pause = others.cloned().collect();
+            return HashSet::default();
+        }
+        let is_heard = |cell| self.peers.live().any(|it| it.cell() == cell);
+        let heard = self.before_pause.iter().filter(|it| is_heard(&it.router.cell));
+        let served = HashSet::from_iter(profiles.flat_map(|it| served_names(it)));
+        heard.flat_map(|it| served_names(it)).filter(|it| !served.contains(it)).cloned().collect()
+    }
+}
+
+fn served_names(profile: &CellProfile) -> impl Iterator<Item = &Arc<str>> {
+    profile.models.iter().flat_map(|it| &it.served_as)
 }
 
 /// The token that follows `old`. It is cancelled for as long as something `is_lost`.
@@ -293,6 +318,7 @@ impl Cells {
         let are_all_drained = (own.is_some() || !view.courses.is_empty())
             && view.courses.values().all(helm::is_draining);
         let is_any_waking = state.is_any_waking(&view, now);
+        view.awaited_names = state.awaited_names(&view, now);
         view.awaits_homes = now - state.awake_since < INFORMING_TIME
             && view.other_cells > 0
             && (are_all_drained || is_any_waking);

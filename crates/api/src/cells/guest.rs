@@ -1,10 +1,10 @@
 //! What a request brings to its home, and what the home has to tell the first router of it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
 
 use parking_lot::Mutex;
-use quillpath_cells::Cells;
+use quillpath_cells::{Cells, Reach};
 use quillpath_core::Time;
 use quillpath_core::names::{Names, Served};
 use quillpath_core::wire::{Forwarded, HomeKey, Incarnation, Itinerary, Progress};
@@ -19,7 +19,7 @@ pub struct Visit {
     pub(crate) is_accepted: bool,
     pub(crate) cached_tokens: Option<u32>,
     pub past: Itinerary,
-    is_cut_off: Arc<AtomicBool>,
+    pub(crate) reach: Arc<Reach>,
     progress: Mutex<Noted>,
     /// Those of the response so far.
     pub(crate) output_tokens: AtomicU32,
@@ -33,11 +33,7 @@ struct Noted {
 }
 
 impl Visit {
-    pub(super) fn new(
-        cells: &Arc<Cells>,
-        request: &Forwarded,
-        is_cut_off: Arc<AtomicBool>,
-    ) -> Arc<Self> {
+    pub(super) fn new(cells: &Arc<Cells>, request: &Forwarded, reach: Arc<Reach>) -> Arc<Self> {
         let &Forwarded { home_key, is_accepted, cached_tokens, age, .. } = request;
         let noted = Noted { progress: Progress::default(), waiting_since: clock::now() - age };
         Arc::new(Self {
@@ -47,7 +43,7 @@ impl Visit {
             is_accepted,
             cached_tokens,
             past: request.past.clone(),
-            is_cut_off,
+            reach,
             progress: noted.into(),
             output_tokens: AtomicU32::new(0),
             news: Notify::new(),
@@ -87,11 +83,6 @@ impl Visit {
     pub fn refer(&self, cells: Vec<Arc<str>>) -> bool {
         self.note(|it| it.better_cells = cells);
         self.is_referred()
-    }
-
-    /// Whether it ends because the router that sent it is out of reach.
-    pub(crate) fn is_cut_off(&self) -> bool {
-        self.is_cut_off.load(Relaxed)
     }
 
     pub(crate) fn is_referred(&self) -> bool {

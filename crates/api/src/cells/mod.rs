@@ -9,6 +9,7 @@ mod shortcut;
 mod visit;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_stream::stream;
 use bytes::Bytes;
@@ -29,11 +30,13 @@ use crate::endpoint::Endpoint;
 use crate::error::ApiError;
 use crate::head::RequestHead;
 use crate::metering::tally::Tally;
-use crate::prepare::hold;
+use crate::prepare::{hold, hold_until};
 use crate::service::Service;
 
 /// A longer body is searched for its opening on another thread.
 const LIGHT_BYTES: usize = 1 << 20;
+/// A request waits so long for another cell's engines to wake, which leaves them time to answer.
+const TRIAL_WAIT: Duration = Duration::from_secs(8);
 
 impl<B: Backend> Service<B> {
     /// Serves a client's request for an endpoint that has this `path`. It is boxed, so that a router
@@ -65,6 +68,12 @@ impl<B: Backend> Service<B> {
                 _ => room.account.turns.on_thread(WorkLine::Parse, received.patience, find).await?,
             };
             bearing.model = self.model_meant(bearing.model.as_deref());
+            if let Some(name) = bearing.model.as_deref().filter(|it| cells.awaits(it)) {
+                // If it does not come back, the journey gives the reason.
+                _ = hold_until(received.patience.since + TRIAL_WAIT, || !cells.awaits(name)).await;
+                hold(received.patience.since, || cells.knows_homes()).await?;
+                head.identify(&self.api.tenants).await;
+            }
             let origin = (self.clone(), cells.clone(), connection.clone());
             respond(Journey::begin(origin, path.concat(), head, received, bearing, room)?).await
         };

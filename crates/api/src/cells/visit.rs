@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use hyper::{Method, Response};
-use quillpath_cells::{Cells, TICK};
+use quillpath_cells::{Cells, Reach, TICK};
 use quillpath_core::wire::{Forwarded, KeptId, ReplyPart};
 use quillpath_node::clock;
 use quillpath_node::http::{BUFFER_BYTES, Connection, Outlet};
@@ -44,8 +44,8 @@ impl<B: Backend> Service<B> {
     /// Has this router answer other cells' requests.
     pub fn take_visits(&self, cells: &Arc<Cells>) {
         let (service, own, connection) = (self.clone(), cells.clone(), Connection::detached());
-        cells.answer_with(move |request, is_cut_off| {
-            service.visit(&own, request, is_cut_off, &connection, None)
+        cells.answer_with(move |request, reach| {
+            service.visit(&own, request, reach, &connection, None)
         });
     }
 
@@ -54,7 +54,7 @@ impl<B: Backend> Service<B> {
         &self,
         cells: &Arc<Cells>,
         request: Forwarded,
-        is_cut_off: Arc<AtomicBool>,
+        reach: Arc<Reach>,
         connection: &Arc<Connection>,
         own: Option<(Arc<Grant>, Option<Arc<Shortcut>>)>,
     ) -> BoxStream<'static, ReplyPart> {
@@ -62,7 +62,7 @@ impl<B: Backend> Service<B> {
         let (service, own, connection) = (self.clone(), cells.clone(), connection.clone());
         let (model, is_own) = (request.model.clone(), grant.is_some());
         let reply = stream! {
-            let visit = Visit::new(&own, &request, is_cut_off);
+            let visit = Visit::new(&own, &request, reach);
             let outlet = shortcut.flatten().map(|it| it.outlet(visit.clone()));
             // Boxed, so that an open stream carries no room for them.
             let mut welcome = Box::pin(service.welcome(&own, request, visit.clone(), &connection, grant, outlet));

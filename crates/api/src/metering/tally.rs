@@ -402,7 +402,7 @@ impl Drop for Tally {
             self.note_cause(ApiError::removed().cause());
         }
         if self.outcome == Outcome::Cancelled
-            && self.pass.visit.as_ref().is_some_and(|it| it.is_cut_off())
+            && self.pass.visit.as_ref().is_some_and(|it| it.reach.is_cut_off())
         {
             self.outcome = Outcome::Failed;
             self.note_cause(CELL_LINK_LOST);

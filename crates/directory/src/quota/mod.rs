@@ -4,7 +4,7 @@ mod links;
 mod saved;
 mod unsent;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -120,11 +120,37 @@ pub struct Permit {
     /// It has made room under one of the limits, and the arbiter may not know yet.
     has_made_room: bool,
     /// Until it is closed.
-    id: Option<RequestId>,
+    place: Option<Arc<Place>>,
     second: Second,
     charged: Amounts,
     /// Only under a limit on output, and while its estimate for that stands.
     progress: Option<Progress>,
+}
+
+/// A request's place among its account's open ones, which is free once this is dropped.
+pub struct Place {
+    quotas: Arc<Quotas>,
+    tenant: Arc<str>,
+    id: RequestId,
+}
+
+impl Place {
+    /// Stops counting it, as those of a router that is out of reach are not counted.
+    pub fn vacate(&self) {
+        self.quotas.state.lock().change(&self.tenant, Change::Close(self.id));
+    }
+
+    /// Counts it again, even past the limit, since an accepted answer must finish.
+    pub fn retake(&self) {
+        let change = Change::Open(self.id, second_now(&self.tenant), Amounts::default());
+        self.quotas.state.lock().change(&self.tenant, change);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.vacate();
+    }
 }
 
 fn second_now(account: &str) -> Second {
@@ -284,8 +310,9 @@ impl Quotas {
             let at = Measure::OutputTokens as usize;
             let progress = (limits.0[at].is_some() && Scope::of(&tenant).1 == Period::Minute)
                 .then(|| state.unsent.open(id, tenant.clone(), second, charged[at]));
-            let (quotas, id) = (self.clone(), Some(id));
-            Permit { quotas, tenant, limits, has_made_room: false, id, second, charged, progress }
+            let place = Some(Arc::new(Place { quotas: self.clone(), tenant: tenant.clone(), id }));
+            let (quotas, has_made_room) = (self.clone(), false);
+            Permit { quotas, tenant, limits, has_made_room, place, second, charged, progress }
         });
         (verdict, permit)
     }
@@ -426,11 +453,14 @@ impl Permit {
         }
     }
 
+    pub fn place(&self) -> Weak<Place> {
+        self.place.as_ref().map(Arc::downgrade).unwrap_or_default()
+    }
+
     /// Ends the request, whose charges may still be corrected.
     pub fn close(&mut self) {
-        if let Some(id) = self.id.take() {
+        if self.place.take().is_some() {
             self.has_made_room |= self.limits.0[Measure::OpenRequests as usize].is_some();
-            self.quotas.state.lock().change(&self.tenant, Change::Close(id));
         }
     }
 
