@@ -273,5 +273,5 @@ The last case costs as much as restarting that engine. It also applies to a brid
 engine which has published more than `buffer_steps` batches (10,000 by default), unless it takes the engine
 over from another of its group.
 
-A moved answer's `reasoning_tokens` can be 1 or 2 off with the `qwen3` parser, and is estimated if the engine cannot recount.
+A moved answer's `reasoning_tokens` is estimated if the engine cannot recount.
 An adapter on vLLM once computed 15 times slower than its base model, on a CPU.

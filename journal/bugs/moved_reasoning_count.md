@@ -9,6 +9,8 @@ and it looked for the opening tag only among the first four.
 
 **Fix, for the tag.** The search begins behind the leading white space, of which it passes up to 63 tokens at a call to the engine each. On live vLLM 0.32, with such an answer cut after each of its tokens, with and without a stop string, 23 of 38 counts were off before and none after.
 
-**Still open.** Tokens that give the parser no text. No fix was tried: the bridge would have to have the engine write each token that looks like a tag again, and see whether it counts. With a tool parser beside `qwen3`, a special token that we added was counted rightly in 32 of 32 moves, so only the scripted engine shows it now.
+**Fix, for special tokens.** With a tool parser beside `qwen3`, a special token that we added was counted in 32 of 32 live moves, so the bridge cannot assume that one gives no text. It asks. One call spells the different tokens of the reasoning before the move. The engine then writes each that looks like a tag once more, in its place, and its usage shows whether that counts. This ran only on the scripted engine.
 
-**Tests.** `test_a_moved_answer_counts_reasoning_behind_much_white_space_as_an_unbroken_one_does`. `test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does` is expected to fail.
+**Cost.** At the end of a moved stream whose reasoning has a bracket, two more calls to `/detokenize`, and a request of one token for each different special token. Only eight are asked about. As before, the count stays an estimate if the engine does not answer in 5 s.
+
+**Tests.** `test_a_moved_answer_counts_reasoning_behind_much_white_space_as_an_unbroken_one_does`. `test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does` and `test_special_tokens_in_reasoning_count_alike_wherever_it_moves`.

@@ -155,7 +155,6 @@ def test_a_moved_answer_counts_reasoning_behind_much_white_space_as_an_unbroken_
     assert not rig.cuts
 
 
-@known_bug("moved_reasoning_count")
 def test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken_one_does(nodes):
     rig = fleet(nodes, "<think>so <pad>it is, or not</think>yes")
     whole = told(direct(rig, **CHAT | USAGE))
@@ -163,6 +162,18 @@ def test_a_moved_answer_counts_reasoning_that_has_a_special_token_as_an_unbroken
     moved = told(ask(rig.router, **CHAT | USAGE))
     assert moved | {"usage": whole["usage"]} == whole
     promise(moved == whole, (moved["usage"], whole["usage"]))
+
+
+@pytest.mark.parametrize("counts_by", ["text", "tags"])
+@pytest.mark.parametrize("thought", ["<pad>so a<b> é [i]<pad>", "<pad><pad>if a<b"])
+def test_special_tokens_in_reasoning_count_alike_wherever_it_moves(nodes, counts_by, thought):
+    script = f"<think>{thought}</think>yes, it is"
+    rig = fleet(nodes, script, counts_by=counts_by)
+    whole = told(direct(rig, **CHAT | USAGE))
+    for cut in range(4, len(encode(script)) - 1, 3):
+        rig.cuts.append(cut)
+        assert told(ask(rig.router, **CHAT | USAGE)) == whole, cut
+        assert not rig.cuts
 
 
 @known_bug("sampled_stream_dies_after_spelt_tag")
