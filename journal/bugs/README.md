@@ -805,7 +805,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A namesake cluster's disk struck our members off](namesakes_disk_unlists_member.md)
 - [A namesake fleet's disk drains a cell](namesakes_disk_drains_cell.md)
 - [A namesake's engine takes the place of ours in the list](namesakes_engine_replaces_ours.md)
-- [A cut's line leaves a stream's last text out of the bill (open)](purge_drops_last_slice_from_bill.md)
+- [A cut's line leaves a stream's last text out of the bill](purge_drops_last_slice_from_bill.md)
 - [The test of the chart's upgrade missed its cache hit once](pods_test_asks_before_load_has_ended.md)
 - [A copy of a store's disk hid the original from a removal](copied_disk_hides_original.md)
 - [Two namesakes that started at once ran on one folder](namesakes_start_into_one_folder.md)

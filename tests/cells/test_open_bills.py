@@ -3,8 +3,9 @@
 import threading
 import time
 
+import pytest
 from cluster import eventually
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_accounts import VOCABULARY
 from test_cell_relinking import begin, engine_in, finished_in_a_cut
 from test_usage import line, usage
@@ -66,7 +67,6 @@ def test_a_purge_bills_a_paused_client_of_its_routers_own_cell_for_what_arrived(
     assert (row[1], row[-1]) == ("1", str(arrived))
 
 
-@known_bug("purge_drops_last_slice_from_bill")
 def test_a_cut_stream_is_billed_for_every_token_of_its_events(world, pool):
     def answer(handler, _):
         handler.open_stream()
@@ -87,6 +87,34 @@ def test_a_cut_stream_is_billed_for_every_token_of_its_events(world, pool):
     [row], _ = usage("--by=tenant", *world.folder.glob("*/*.requests"))
     assert row[1] == "1" and int(row[-1]) >= 10
     promise(int(row[-1]) >= 40, row)
+
+
+@pytest.mark.parametrize(
+    "text", ["a kitten, 12345 of them\n", "数据库连接失败。"], ids=["words", "han"]
+)
+def test_a_cuts_bill_is_the_count_of_its_text_wherever_events_part_it(world, pool, text):
+    def answer(handler, _):
+        handler.open_stream()
+        for at in range(0, len(text), 19):
+            handler.say(text[at : at + 19])
+        if len(handler.engine.seen) > 1:
+            return is_over.wait()
+        handler.say("", "stop")
+        return handler.close_stream()
+
+    is_over, text = threading.Event(), text * (900 // len(text.encode()))
+    engine_in(world, "b", on_request=answer)
+    world.callback(is_over.set)
+    world["b"].restart("--tokenizer", VOCABULARY)
+    world.ready()
+    assert begin(world, pool, 3000)[0].result().text == text
+    [whole] = eventually(lambda: world.logged()["b"], "the home's line")
+    stream, seen = begin(world, pool, 3000)
+    eventually(lambda: len(seen) >= len(text) / 19, "its events")
+    world["b"].kill()
+    assert stream.result().text == text
+    [cut] = eventually(lambda: world.logged()["a"], "the first router's line")
+    assert cut["cell_try"]["from_token"] == whole["output_tokens"] > 2 * len(seen)
 
 
 def test_a_cut_adds_no_request_or_row_to_its_homes_line(tmp_path):

@@ -4,6 +4,7 @@
 //! decoding, and when the engine's server falls behind. So the events' text is counted too.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use memchr::memmem::Finder;
@@ -12,6 +13,8 @@ use serde::Deserialize;
 
 /// An answer's text is counted whenever so much has gathered.
 const SLICE_BYTES: usize = 1024;
+/// A running count reads new text behind so much of the old, with which it may share a token.
+const CONTEXT_BYTES: usize = 24;
 
 pub struct StreamedText {
     tokenizer: Arc<Tokenizer>,
@@ -61,6 +64,32 @@ struct Answer {
     has_begun: bool,
     /// The start of an escape in a call's arguments, which the next event may finish.
     escape: String,
+    running: Running,
+}
+
+/// A count of a growing text that reads only its end. What a cut adds, such as half of a word or
+/// a vocabulary's leading space, is in two readings and cancels.
+#[derive(Default)]
+struct Running {
+    tokens: u32,
+    /// The part of the text that was last read, and its tokens.
+    read: Range<usize>,
+    read_tokens: u32,
+}
+
+impl Running {
+    fn count(&mut self, text: &str, tokenizer: &Tokenizer) -> u32 {
+        if self.read.end < text.len() {
+            if self.read.len() > 2 * CONTEXT_BYTES {
+                self.read.start = text.floor_char_boundary(self.read.end - CONTEXT_BYTES);
+                self.read_tokens = tokenizer.count_answer(&text[self.read.clone()]);
+            }
+            let tokens = tokenizer.count_answer(&text[self.read.start..]);
+            self.tokens = (self.tokens + tokens).saturating_sub(self.read_tokens);
+            (self.read.end, self.read_tokens) = (text.len(), tokens);
+        }
+        self.tokens
+    }
 }
 
 impl Answer {
@@ -160,9 +189,17 @@ impl StreamedText {
             if uncounted.len() >= SLICE_BYTES {
                 let tokens = self.tokenizer.count_answer(&std::mem::take(uncounted));
                 self.tokens = self.tokens.saturating_add(tokens);
+                answer.running = Running::default();
             }
         }
         self.tokens
+    }
+
+    /// Like [`Self::total`], but cheap enough for each event.
+    pub fn so_far(&mut self) -> u32 {
+        let rest = self.answers.values_mut();
+        let rest = rest.map(|it| it.running.count(&it.uncounted, &self.tokenizer));
+        rest.fold(self.tokens, u32::saturating_add)
     }
 
     pub fn total(self) -> u32 {

@@ -224,6 +224,10 @@ impl Tally {
         self.events += u32::from(has_token(json));
         let tokens = self.streamed.as_mut().map_or(0, |text| text.read(json));
         self.count_output(self.events.max(tokens.min(self.most_output)));
+        // If the stream is cut on its way, its bill is the count that came with its last piece.
+        if let Some((visit, text)) = self.pass.visit.as_ref().zip(self.streamed.as_mut()) {
+            visit.output_tokens.fetch_max(text.so_far().min(self.most_output), Relaxed);
+        }
     }
 
     fn count_last_text(&mut self) {
