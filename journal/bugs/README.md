@@ -763,7 +763,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [key_name_holds_key](key_name_holds_key.md)
 - [A router with no files starts empty if all its addresses change at once](keyless_router_moves_without_records.md)
 - [keys_as_tables_cannot_be_rotated](keys_as_tables_cannot_be_rotated.md)
-- [A kill can repeat a line of the request log (partly open)](kill_repeats_log_line.md)
+- [A kill can repeat a line of the request log](kill_repeats_log_line.md)
 - [killed_command_hides_stale_link](killed_command_hides_stale_link.md)
 - [A killed home leaves part of an answer unbilled](killed_home_leaves_answer_unbilled.md)
 - [A stream that ended with its home's router was not billed](killed_home_leaves_cut_stream_unbilled.md)

@@ -1,4 +1,4 @@
-# A kill can repeat a line of the request log (partly open)
+# A kill can repeat a line of the request log
 
 **Found by** review. It is what remains of [an earlier bug](spool_bills_twice.md).
 
@@ -10,6 +10,19 @@
 
 **Cost.** After such a kill, the waiting lines come only once those files have been read.
 
-**Left.** A pipe, and a log that is compressed, moved or otherwise named before the restart. Only `usage` sees all the lines then. Two ways were considered, and neither was built. A mark on restored lines changes the log's format. Dropping equal lines without a mark needs a digest of every line, where `usage` now holds only its rows and the requests that were tried again.
+## A pipe, and a log that is compressed or moved
 
-**Test.** `test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once`, whose case with another folder is expected to fail. It makes the rotated file itself, since no test can time the kill.
+The router cannot find its lines there, and only `usage` sees them all. It now bills equal lines once, and says how many it left out. The log itself can still have a line twice.
+
+| Option | Outcome |
+|---|---|
+| Mark restored lines | Not built. It changes the log's format, and the first copy may have been read by then |
+| Keep every line's digest in memory | Not built. It takes 20 bytes a line or more, which is gigabytes for a busy month |
+| Compare only lines near a file's ends | Not built. A pipe's lines are gathered and parted anywhere |
+| Put digests and counts in 64 temporary files, by digest, and look through one at a time | Built. Cells' tries already waited in such a file, and now share these |
+
+Only lines with an `id` and some work are compared. Those have three times in microseconds, whereas two refusals with one client's id could be alike.
+
+**Cost.** 1.5 million lines took 3.8 to 4.2 s of CPU in three runs, against 2.1 to 2.2 s, on a busy machine. From about a million lines on, `usage` writes about 70 bytes a line to `TMPDIR`. If it cannot, it says so and counts repeats as before. Logs of cells then fail, as they did.
+
+**Tests.** `test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once`, which makes the rotated file itself, since no test can time the kill. `test_a_line_that_is_repeated_in_any_file_is_billed_once` adds compression, tries and refusals.

@@ -123,10 +123,7 @@ def test_a_request_that_was_open_as_every_disk_died_keeps_its_line_through_a_kil
     promise_soon(lambda: nodes.logged(router), "its line")
 
 
-@pytest.mark.parametrize(
-    "to",
-    ["log.1", "log-20270105", pytest.param("own/log", marks=known_bug("kill_repeats_log_line"))],
-)
+@pytest.mark.parametrize("to", ["log.1", "log-20270105", "own/log"])
 def test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once(nodes, to):
     log, spool = nodes.folder / "log", nodes.folder / "own" / "unlogged.jsonl"
     router, _ = nodes.router("--request-log", log, "--data", spool.parent), nodes.worker()

@@ -248,6 +248,18 @@ def test_tries_in_several_cells_count_as_one_request_in_any_order(tmp_path):
         assert usage("--by=tenant", log)[0] == [["acme", "2", "2", "0", "14", "32", "44"]]
 
 
+def test_a_line_that_is_repeated_in_any_file_is_billed_once(tmp_path):
+    place, nothing = {"request": [0, 1], "from_token": 0}, {"fast": 0, "peer": 0, "store": 0}
+    refusal = line(outcome="busy", id="a", prompt_tokens=nothing | {"computed": 0}, output_tokens=0)
+    lines = [line(id="a", total_ms=it) for it in (1.001, 1.002)] + [refusal]
+    lines += [line(id="b", cell_try=place | {"number": it}) for it in (0, 1)]
+    (log := tmp_path / "log").write_bytes(b"".join(lines))
+    (rotated := tmp_path / "rotated").write_bytes(gzip.compress(SAVED["windows"](b"".join(lines))))
+    assert usage("--by=tenant", log) == ([["acme", "4", "3", "1", "21", "32", "48"]], "")
+    rows, errors = usage("--by=tenant", rotated, log)
+    assert rows == [["acme", "5", "3", "2", "21", "32", "48"]] and "left out: 4." in errors
+
+
 def test_a_last_try_that_was_refused_unread_keeps_a_requests_user_hits_and_output(tmp_path):
     def tries(request, user, from_token):
         place = {"request": [0, request], "number": 0, "from_token": 0}

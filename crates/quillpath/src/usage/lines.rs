@@ -11,6 +11,7 @@ use jiff::Timestamp;
 use jiff::tz::Offset;
 use quillpath_api::{CellTry, Outcome};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 const BUFFER_BYTES: usize = 1 << 18;
 /// No router writes a longer one.
@@ -25,6 +26,7 @@ pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 pub struct LogLine<'a> {
     #[serde(borrow, rename = "time")]
     pub day: Day<'a>,
+    pub id: Option<IgnoredAny>,
     pub tenant: Text<'a>,
     pub key: Option<Text<'a>>,
     pub person: Option<Text<'a>>,
@@ -34,6 +36,9 @@ pub struct LogLine<'a> {
     pub prompt_tokens: Sources,
     pub output_tokens: u32,
     pub cell_try: Option<CellTry>,
+    /// All of it, as it was written.
+    #[serde(skip)]
+    pub text: &'a str,
 }
 
 #[derive(Deserialize)]
@@ -118,7 +123,8 @@ pub fn read(path: &Path, mut take: impl FnMut(&LogLine<'_>) -> Result<()>) -> Re
         // Files that were joined have their marks anywhere, and a power cut leaves zeros.
         let text = str::from_utf8(&bytes).map(|it| it.trim().trim_start_matches('\u{feff}'));
         let rest = text.map(|it| it.trim_start_matches('\0'));
-        let line = rest.ok().and_then(|it| serde_json::from_str::<LogLine>(it).ok());
+        let line =
+            rest.ok().and_then(|text| Some(LogLine { text, ..serde_json::from_str(text).ok()? }));
         if text != rest || line.is_none() && text != Ok("") {
             damage.lines += 1;
             damage.first.get_or_insert(number);

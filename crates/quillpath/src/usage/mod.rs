@@ -1,6 +1,7 @@
 //! `quillpath usage`: sums request logs.
 
 pub mod lines;
+mod pile;
 mod tries;
 
 use std::collections::{HashMap, HashSet};
@@ -12,8 +13,10 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use jiff::civil::Date;
 use quillpath_api::Outcome;
+use xxhash_rust::xxh3::xxh3_128;
 
 use self::lines::{LogLine, Sources, Text};
+use self::pile::Pile;
 use self::tries::{Tries, Try};
 use crate::output::remark;
 use crate::table::write_rows;
@@ -96,11 +99,43 @@ fn counts(line: &LogLine<'_>) -> Counts {
     ]
 }
 
+fn subtract(sums: &mut Counts, excess: Counts) {
+    sums.iter_mut().zip(excess).for_each(|(sum, excess)| *sum -= excess);
+}
+
+/// A router that was killed may have written a line again. Its id and its times set it apart from
+/// any other request's, unless it has no work: refusals are quick, and clients may reuse an id.
+fn digest(line: &LogLine<'_>) -> Option<u128> {
+    let [_, answered, _, cached, computed, output] = counts(line);
+    let has_work = answered + cached + computed + output > 0;
+    (line.id.is_some() && has_work).then(|| xxh3_128(line.text.as_bytes()))
+}
+
+/// Takes repeated lines out of the `sums`, and all but one of each request's tries.
+fn count_once(pile: Pile, mut tries: Tries, sums: &mut [Counts]) -> Result<()> {
+    let mut repeats = 0_u64;
+    pile.drain(|(row, counts, tried), is_repeat| {
+        if is_repeat {
+            repeats += 1;
+            subtract(&mut sums[row], counts);
+        } else if let Some((place, was_read)) = tried {
+            tries.take(Try { place, row, counts, was_read }, sums);
+        }
+    })?;
+    tries.merge(sums);
+    if repeats > 0 {
+        remark!("Lines that repeat another, and are left out: {repeats}.");
+    }
+    Ok(())
+}
+
 fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
     let days = since.as_deref().unwrap_or("")..=until.as_deref().unwrap_or("9999-12-31");
     ensure!(!days.is_empty(), "--since is after --until");
-    let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::new());
+    let (mut rows, mut sums, mut tries) = (HashMap::new(), Vec::new(), Tries::default());
     let (mut seen, mut key) = (HashSet::new(), Vec::new());
+    let mut pile = Some(Pile::new());
+    let mut has_tries = false;
     let mut add = |line: &LogLine<'_>| {
         line.cell_try.into_iter().for_each(|it| tries.note(it));
         key.clear();
@@ -115,10 +150,17 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
             sums.push(Counts::default());
         }
         sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
-        let Some(place) = line.cell_try else { return Ok(()) };
-        let was_read = line.model.is_some() && !place.is_cut;
-        let it = Try { place, row, counts: counts(line), was_read };
-        tries.note_counts(&it).context("cannot write a temporary file")
+        let tried = line.cell_try.map(|it| (it, line.model.is_some() && !it.is_cut));
+        let digest = digest(line).filter(|_| !key.is_empty() || tried.is_some());
+        if let Some(kept) = pile.as_mut().filter(|_| digest.is_some() || tried.is_some())
+            && let Err(error) = kept.add(digest, (row, counts(line), tried))
+        {
+            remark!("Cannot write a temporary file, so a repeated line counts twice: {error}");
+            pile = None;
+        }
+        has_tries |= tried.is_some();
+        ensure!(pile.is_some() || !has_tries, "the logs of cells need room in TMPDIR");
+        Ok(())
     };
     for log in logs {
         let (path, shown) = (if log == "-" { Path::new("/dev/stdin") } else { log }, log.display());
@@ -130,7 +172,9 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
             remark!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
         }
     }
-    tries.merge(&mut sums).context("cannot read a temporary file")?;
+    if let Some(pile) = pile {
+        count_once(pile, tries, &mut sums).context("cannot read a temporary file")?;
+    }
     rows.retain(|key, row| !key.is_empty() && sums[*row] != Counts::default());
     let row = |(key, row): (Vec<u8>, usize)| {
         let names = key.split(|&it| it == END).take(by.len());

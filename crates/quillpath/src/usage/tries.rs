@@ -1,19 +1,15 @@
 //! Counts a request once, though each router that tried it has logged it.
 //!
 //! A home cannot know how much of its answer arrived. The next try's line says so, and may be in any
-//! file. Nearly all requests have one try, so their lines wait in a temporary file.
+//! file.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 
-use anyhow::Result;
 use quillpath_api::CellTry;
-use tempfile::{SpooledTempFile, spooled_tempfile};
 
-use super::Counts;
+use super::{Counts, subtract};
 
-const MEMORY_BYTES: usize = 64 << 20;
 const COMPUTED: usize = 4;
 
 /// A cut is the last of these, so that it is billed even if no home has left a line.
@@ -26,17 +22,15 @@ pub struct Try {
     pub was_read: bool,
 }
 
+#[derive(Default)]
 pub struct Tries {
-    all: BufWriter<SpooledTempFile>,
     /// For each request that was sent again or cut, all that followed its first try.
     later: HashMap<[u32; 2], Vec<CellTry>>,
+    /// The lines of those requests.
+    taken: HashMap<[u32; 2], Vec<Try>>,
 }
 
 impl Tries {
-    pub fn new() -> Self {
-        Self { all: BufWriter::new(spooled_tempfile(MEMORY_BYTES)), later: HashMap::new() }
-    }
-
     /// Takes the line of a try, or of a cut.
     pub fn note(&mut self, it: CellTry) {
         if it.number > 0 {
@@ -44,34 +38,25 @@ impl Tries {
         }
     }
 
-    pub fn note_counts(&mut self, it: &Try) -> Result<()> {
-        serde_json::to_writer(&mut self.all, &(it.place, it.row, it.counts, it.was_read))?;
-        Ok(writeln!(self.all)?)
+    /// Once all have been noted, takes a line out of its row if its request has others. Computed
+    /// tokens stay, as they do when a request changes workers.
+    pub fn take(&mut self, it: Try, rows: &mut [Counts]) {
+        if self.later.contains_key(&it.place.request) {
+            let mut excess = it.counts;
+            excess[COMPUTED] = 0;
+            subtract(&mut rows[it.row], excess);
+            self.taken.entry(it.place.request).or_default().push(it);
+        }
     }
 
-    /// Puts one request in the place of its tries. Computed tokens stay, as they do when a request
-    /// changes workers.
-    pub fn merge(self, rows: &mut [Counts]) -> Result<()> {
-        let mut file = self.all.into_inner()?;
-        file.rewind()?;
-        let mut requests = HashMap::<_, Vec<Try>>::new();
-        for line in BufReader::new(file).lines() {
-            let (place, row, counts, was_read) = serde_json::from_str(&line?)?;
-            let it = Try { place, row, counts, was_read };
-            if self.later.contains_key(&place.request) {
-                let mut excess = counts;
-                excess[COMPUTED] = 0;
-                rows[row].iter_mut().zip(excess).for_each(|(sum, excess)| *sum -= excess);
-                requests.entry(place.request).or_default().push(it);
-            }
-        }
-        for (request, mut tries) in requests {
+    /// Puts one request in the place of the tries that were taken.
+    pub fn merge(self, rows: &mut [Counts]) {
+        for (request, mut tries) in self.taken {
             tries.sort_by_key(|it| Reverse(it.place.number));
             let counts = as_one(&tries, self.later[&request].iter().find(|it| it.is_cut));
             let row = tries.iter().find(|it| it.was_read).unwrap_or(&tries[0]).row;
             rows[row].iter_mut().zip(counts).for_each(|(sum, more)| *sum += more);
         }
-        Ok(())
     }
 }
 
