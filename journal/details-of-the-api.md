@@ -10,8 +10,8 @@ When the model runs on real engines, the following are refused too. Stand-ins ac
 |---|---|
 | `thinking.budget_tokens` on SGLang and llama.cpp | It is at least `max_tokens` minus one, as Claude Code's is, so that it would never take effect. vLLM takes any budget, with `--reasoning-parser` |
 | On SGLang and llama.cpp, the fields of vLLM's that they lack: `thinking_token_budget`, `structured_outputs` and `include_stop_str_in_output`, and on llama.cpp also `min_tokens`, `repetition_penalty`, `stop_token_ids` and `skip_special_tokens: false` | |
-| A custom tool's grammar, which no engine enforces | The request is Codex's, which shows by its `client_metadata` or its `originator` header, and the tool is `apply_patch` or `exec`. The model is shown the grammar, and Codex checks the input itself |
-| A provider's web search | `tool_choice` rules it out, or the request is Codex's and this is the search that it offers unasked: a cached one, or a live one when it has no sandbox. The model is not offered that one |
+| A custom tool's grammar, which no engine enforces | |
+| A provider's web search | `tool_choice` rules it out |
 | On llama.cpp, Responses input that ends with a finished answer, which that engine would continue | |
 | On vLLM, an answer of gpt-oss to continue, since that engine would begin another | |
 | `structured_outputs` beside tools that the model may choose to call | It is a `structural_tag` |

@@ -11,7 +11,7 @@ An independent reading of 0.2.0's documents (by a model) listed 27 contradiction
 | D4 | One byte-identical answer, also from real engines | The README says beside the promises that engines' answers are not byte-identical. Cut streams are known issues |
 | D5 | Every breach is a known issue, yet some stood only as limits | Those twelve are known issues again, or fixed. The promises' page now has limits and breaches apart |
 | D7 | A prediction never fails a request | The promise is written down again. `quick_prompt_holds_others` is a known issue. A slow adapter is [fixed](bugs/slow_adapter_is_refused.md) from its third prompt on, and the rest is shown below |
-| D9 | Nothing is left out that could change an answer, yet Codex's search and grammars are, and efforts and roles change | The first is the known issue `codex_demands_are_dropped`. The second is no omission, since the part reaches the model in the form that its template takes. The API's page says both beside the rule |
+| D9 | Nothing is left out that could change an answer, yet Codex's search and grammars are, and efforts and roles change | The first was [a bug, since fixed](bugs/codex_demands_are_dropped.md). The second is no omission, since the part reaches the model in the form that its template takes. The API's page says both beside the rule |
 | D13 | Stored blocks are never lost to a restart or another's purge | The store's page defines a stored block as one on disk, which a queued write is not. It names the two things that only an operator causes: a smaller size, and `--purge-unowned` |
 | D16 | Any body up to 16 MiB is served, yet parsing has limits, and engines get no more | Kept, since those limits protect other tenants. The table of errors names both. 16 MiB is about five million tokens of code at three bytes each, though images can fill it sooner |
 | D20 | Only secrets and the tenants file need a backup | The operations page says that purges and removals go if every folder is lost. An engine's cache [no longer passes on](bugs/engine_outlives_every_record.md) then |

@@ -674,7 +674,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A closed connection between cells ended every engine's stream on it](closed_cell_link_ends_engine_streams.md)
 - [A closed link counted as a broken engine](closed_link_counts_as_broken_engine.md)
 - [closed_output_aborts_removal](closed_output_aborts_removal.md)
-- [Codex's web search and grammars are left out with no error](codex_demands_are_dropped.md)
+- [Codex's web search and grammars were left out with no error](codex_demands_are_dropped.md)
 - [Python's garbage collector froze the tests' engines](collector_freezes_rig.md)
 - [A lost store cost hits although its copies were there](copy_on_other_host_is_not_read.md)
 - [`/tokenize` gave another version's tokens](counts_ignore_version_header.md)

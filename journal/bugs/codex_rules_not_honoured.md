@@ -11,3 +11,5 @@
 **Test.** `only_codex_is_spared_a_refusal_of_its_search_and_its_grammars`. Two older tests had the exemptions without that field, or with `safeguards`.
 
 **Cost.** Claude Code's `auto` mode makes one more round trip. A Codex too old to send the field must turn its search off. For Codex itself the two exemptions remain, as it could not work without them.
+
+The exemptions and their test have [since been deleted](codex_demands_are_dropped.md).

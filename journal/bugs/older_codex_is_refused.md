@@ -11,3 +11,5 @@
 **Test.** `test_a_codex_that_sends_no_metadata_may_offer_its_routine_tools`.
 
 **Cost.** None. An older Codex behind a gateway that drops the header must still turn its search off.
+
+The exemptions and their test have [since been deleted](codex_demands_are_dropped.md).

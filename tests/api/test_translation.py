@@ -9,7 +9,7 @@ import anthropic
 import pytest
 from cluster import ROOT
 from engine import MODEL
-from fleet import ask, known_bug, promise
+from fleet import ask, promise
 from test_stalls import bridged
 
 QUESTION = {"role": "user", "content": "Go."}
@@ -125,25 +125,27 @@ def test_a_dated_stream_is_resumed_in_another_time_zone(nodes, tmp_path):
     assert "another request" in json.loads(other.body)["error"]["message"]
 
 
-def test_a_codex_that_sends_no_metadata_may_offer_its_routine_tools(nodes):
+def test_codexs_search_and_grammars_are_refused_with_the_setting_that_ends_them(nodes):
     router = answering(nodes, {"content": "Done."})
     search = {"type": "web_search", "external_web_access": False}
     grammar = {"type": "grammar", "syntax": "regex", "definition": "a+"}
     patch = {"type": "custom", "name": "apply_patch", "format": grammar}
 
-    def status(originator, tool, text="Go."):
+    def turn(originator, *more, text="Go."):
         head = {"path": "/v1/responses", "headers": {"originator": originator}}
-        tools = [{"type": "function", "name": "ls"}, tool]
-        return ask(router, **head, model=MODEL, input=text, tools=tools, stream=True).status
+        tools = [{"type": "function", "name": "ls"}, *more]
+        return ask(router, **head, model=MODEL, input=text, tools=tools, stream=True)
 
-    for tool in (search, patch):
-        assert [status(name, tool) for name in ("codex_exec", "Codex Desktop")] == [200, 200]
-        assert status("codex_cli_rs", tool, "Go on. " * 50_000) == 200
-        assert [status(name, tool) for name in ("", "another")] == [400, 400]
-    assert status("codex_exec", patch | {"name": "other"}) == 400
+    for tool, setting in [(search, "set `web_search = "), (patch, "set `model`")]:
+        answers = [turn(name, tool) for name in ("codex_exec", "Codex Desktop", "", "another")]
+        for answer in [*answers, turn("codex_cli_rs", tool, text="Go on. " * 50_000)]:
+            assert answer.status == 400 and setting in answer.body
+    other = turn("codex_exec", patch | {"name": "other"})
+    assert other.status == 400 and "Codex" not in other.body and not router.engine.seen
+    assert turn("codex_exec", {"type": "custom", "name": "apply_patch"}).status == 200
 
 
-def test_a_live_search_that_a_user_of_codex_has_chosen_is_refused(nodes):
+def test_a_live_search_of_codexs_is_refused_with_or_without_a_sandbox(nodes):
     def turn(sandbox):
         described = json.dumps({"sandbox_mode": sandbox}, separators=(",", ":"))
         metadata = {"x-codex-turn-metadata": described}
@@ -155,10 +157,9 @@ def test_a_live_search_that_a_user_of_codex_has_chosen_is_refused(nodes):
     body = {"path": "/v1/responses", "input": "Go.", "tools": tools}
     for answer in (turn("read-only"), ask(router, **body, headers={"originator": "codex_cli_rs"})):
         assert answer.status == 400 and "web_search = " in answer.body
-    assert turn("danger-full-access").status == 200
+    assert turn("danger-full-access").status == 400
 
 
-@known_bug("codex_demands_are_dropped")
 def test_the_search_that_codex_offers_unasked_is_not_left_out_in_silence(nodes):
     router = answering(nodes, {"content": "So."})
     search = {"type": "web_search", "external_web_access": False}

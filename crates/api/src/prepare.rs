@@ -218,9 +218,7 @@ impl<B: Backend> Service<B> {
         is_codex: bool,
         mut body: Body,
     ) -> Result<(Asked, Pending), ApiError> {
-        if is_codex {
-            body.take_as_codex();
-        }
+        body.is_codex |= is_codex;
         let served = self.resolve_for(&grant, visit, &body)?;
         check_tenant(&served, &grant.tenant)?;
         let model = served.model.clone();

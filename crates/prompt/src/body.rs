@@ -89,8 +89,6 @@ pub(crate) struct Content {
     pub objection: Option<BadRequest>,
     /// Why an engine cannot: a field would be lost in conversion. A stand-in would ignore it anyway.
     pub loss: Option<BadRequest>,
-    /// The same, unless the request is Codex's.
-    pub routine_loss: Option<BadRequest>,
     /// The other fields of its chat completion, if it came in a format that engines are not sent.
     pub settings: Option<Record>,
     /// A chat completion's own fields, if it has a final answer.
@@ -123,13 +121,6 @@ impl Body {
     /// of an I/O thread.
     pub fn parse_if_light(kind: Kind, bytes: &Bytes) -> Result<Option<Self>, BadRequest> {
         Self::parse_with(kind, bytes.clone(), Effort::Light)
-    }
-
-    /// Takes the tools that Codex offers on every turn, although they cannot be honoured. Older
-    /// releases show only in their headers. Call this before the prompt is encoded.
-    pub fn take_as_codex(&mut self) {
-        self.is_codex = true;
-        Arc::get_mut(&mut self.content).into_iter().for_each(|it| it.routine_loss = None);
     }
 
     /// A hash of what every request of a conversation has in common: the client's name for the
@@ -196,15 +187,13 @@ impl Reader<'_> {
         let (kind, fields) = (self.kind, self.fields);
         let items = self.parser.outline.take().and_then(|it| Items::of(kind, fields, it));
         let (mut aliases, mut echo, mut prompts) = (Vec::new(), String::new(), 1);
-        let (mut loss, mut routine_loss) = (None, None);
+        let mut loss = None;
         // Only Codex sends this field, which OpenAI's API does not document.
         let is_codex = fields.get("client_metadata").is_some();
-        let mut translated =
-            |Translation { chat, settings, loss: fault, routine_loss: routine }| {
-                loss = fault.map(BadRequest::from);
-                routine_loss = routine.filter(|_| !is_codex).map(BadRequest::from);
-                (Input::Chat(chat.into()), Some(settings))
-            };
+        let mut translated = |Translation { chat, settings, loss: fault }| {
+            loss = fault.map(BadRequest::from);
+            (Input::Chat(chat.into()), Some(settings))
+        };
         let (mut input, settings) = match (kind, ids) {
             (_, Some(ids)) => (Input::UnreadIds(ids), None),
             (Kind::Messages | Kind::CountTokens, _) => {
@@ -280,7 +269,6 @@ impl Reader<'_> {
                 is_scored,
                 objection: self.objection.map(BadRequest::from),
                 loss,
-                routine_loss,
                 settings,
                 given,
                 spellings: self.parser.spellings.take(),

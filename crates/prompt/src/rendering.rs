@@ -61,7 +61,7 @@ impl Tokenizer {
         root: Option<BlockKey>,
     ) -> Result<Option<(Rendering, bool)>, BadRequest> {
         let is_strict = reader == Reader::StandIn;
-        let loss = content.loss.as_ref().or(content.routine_loss.as_ref());
+        let loss = content.loss.as_ref();
         if let Some(objection) = if is_strict { content.objection.as_ref() } else { loss } {
             return Err(objection.clone());
         }

@@ -66,8 +66,6 @@ pub(crate) struct Translation {
     pub settings: Record,
     /// Names what is left out, and could change an engine's answer but not a stand-in's.
     pub loss: Option<Fault>,
-    /// The same for a tool that Codex offers on every turn, and can do without.
-    pub routine_loss: Option<Fault>,
 }
 
 impl Translation {
@@ -82,7 +80,7 @@ impl Translation {
             settings =
                 settings.with("stream_options", Record::default().with("include_usage", true));
         }
-        Ok(Self { chat, settings, loss, routine_loss: None })
+        Ok(Self { chat, settings, loss })
     }
 }
 

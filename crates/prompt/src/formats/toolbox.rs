@@ -28,12 +28,8 @@ pub(super) struct Toolbox {
     withdrawn: Record,
     /// The type of the request's tool for searching the web, which only a provider can run.
     pub web_search: Option<Text>,
-    /// Whether the search is the one that Codex offers on every turn, whatever its user asks.
-    pub is_routine_search: bool,
     /// A custom tool whose grammar would have to bind the model.
     pub grammar_of: Option<Text>,
-    /// The same, if it has the name of one whose input Codex checks itself.
-    pub routine_grammar_of: Option<Text>,
     /// Whether the provider was to search among the deferred tools. All are then shown at once.
     pub loads_all: bool,
     /// What is said of a group of functions, and their names.
@@ -95,7 +91,7 @@ impl Toolbox {
 
     pub fn offer(
         self,
-        Translation { chat, settings, loss, routine_loss }: &mut Translation,
+        Translation { chat, settings, loss }: &mut Translation,
         choice: Option<Choice>,
         is_parallel: Option<bool>,
     ) -> Read<()> {
@@ -132,16 +128,17 @@ impl Toolbox {
             let fault = Fault::new(problem).at("tools");
             if needs_search {
                 return Err(fault);
-            } else if self.is_routine_search {
-                *routine_loss = Some(fault);
-            } else {
-                loss.get_or_insert(fault);
             }
+            loss.get_or_insert(fault);
         }
-        for (name, loss) in [(&self.grammar_of, loss), (&self.routine_grammar_of, routine_loss)] {
-            let Some(name) = name.as_deref() else { continue };
-            let problem =
-                format_args!("the `grammar` in the `format` of `{name}` cannot be enforced");
+        if let Some(name) = self.grammar_of.as_deref() {
+            let advice = match name {
+                "apply_patch" | "exec" => ". In Codex, set `model` to a name that is not OpenAI's",
+                _ => "",
+            };
+            let problem = format_args!(
+                "the `grammar` in the `format` of `{name}` cannot be enforced{advice}"
+            );
             loss.get_or_insert(Fault::new(problem).at("tools"));
         }
         let choice = choice.map(|choice| match choice {

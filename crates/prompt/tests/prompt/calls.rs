@@ -85,7 +85,7 @@ fn arguments_that_nest_too_deep_are_refused_unless_they_were_cut() {
 }
 
 #[test]
-fn only_codex_is_spared_a_refusal_of_its_search_and_its_grammars() {
+fn not_even_codex_is_spared_a_refusal_of_its_search_and_its_grammars() {
     let grammar = json!({"type": "grammar", "syntax": "regex", "definition": "a+"});
     for tool in [
         json!({"type": "web_search", "external_web_access": false}),
@@ -94,7 +94,7 @@ fn only_codex_is_spared_a_refusal_of_its_search_and_its_grammars() {
         let (kind, mut body) = response(json!({"tools": [function("ls"), tool]}));
         assert!(refusal(MESSAGES, Dialect::Vllm, &(kind, body.clone())).is_some());
         body["client_metadata"] = json!({"x-codex-installation-id": "1"});
-        assert!(refusal(MESSAGES, Dialect::Vllm, &(kind, body)).is_none());
+        assert!(refusal(MESSAGES, Dialect::Vllm, &(kind, body)).is_some());
     }
     let guarded = message(json!({"safeguards": [{"type": "dangerous_tool_use"}]}));
     let error = refusal(MESSAGES, Dialect::Vllm, &guarded).unwrap();

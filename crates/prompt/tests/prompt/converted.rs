@@ -110,7 +110,7 @@ fn what_coding_agents_always_send_is_taken() {
         (&json!("low"), None)
     );
     let codex = response(json!({
-        "tools": [function("ls"), {"type": "web_search", "external_web_access": false}],
+        "tools": [function("ls")],
         "tool_choice": "auto", "reasoning": {"summary": "auto", "context": "all_turns"},
         "include": ["reasoning.encrypted_content"], "client_metadata": {"turn_id": "1"},
         "text": {"verbosity": "low"}, "store": false,
@@ -349,7 +349,7 @@ fn a_rule_that_the_engine_would_not_keep_is_refused_by_name() {
         (Dialect::Sglang, budget(4095), None),
         (Dialect::OldSglang, response(choices), Some("`structured_outputs`")),
         (Dialect::Vllm, custom("sql"), Some("`grammar` in the `format` of `sql`")),
-        (Dialect::Vllm, custom("apply_patch"), None),
+        (Dialect::Vllm, custom("apply_patch"), Some("In Codex, set `model`")),
         (Dialect::Vllm, message(json!({"tools": claudes})), Some("`web_search_20250305`")),
         (Dialect::Vllm, response(search.clone()), Some("`web_search`")),
         (Dialect::Vllm, response(merged(search, json!({"tool_choice": "none"}))), None),

@@ -50,7 +50,6 @@ const HARMLESS: &[&str] = &[
 pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation, Vec<ToolAlias>)> {
     check_settings(body)?;
     let mut reader = Reader::new(parser);
-    reader.tools.has_no_sandbox = has_no_sandbox(body);
     body.read("tools", |tools| reader.tools.add_all(tools))?;
     let context = body.read("reasoning", |it| reasoning(it, &mut reader))?.flatten();
     let verbosity = body.read("text", |it| text_options(it, &mut reader))?.flatten();
@@ -72,12 +71,6 @@ pub(crate) fn translate(body: &Record, parser: &mut Parser) -> Read<(Translation
     tools.offered.offer(&mut translation, choice, body.read("parallel_tool_calls", flag)?)?;
     translation.set_format(format);
     Ok((translation, aliases))
-}
-
-/// Codex describes each turn in a string of JSON.
-fn has_no_sandbox(body: &Record) -> bool {
-    let turn = body.read_inner(["client_metadata", "x-codex-turn-metadata"], string);
-    turn.is_ok_and(|it| it.is_some_and(|it| it.contains(r#""sandbox_mode":"danger-full-access""#)))
 }
 
 fn check_settings(body: &Record) -> Read<()> {

@@ -56,8 +56,6 @@ fn qualified(namespace: Option<&str>, name: Text) -> Text {
 #[derive(Default)]
 pub(super) struct Tools {
     pub offered: Toolbox,
-    /// Codex then makes its search a live one unasked. Otherwise that is its user's choice.
-    pub has_no_sandbox: bool,
     /// What each function stands for, and its place by its name.
     meanings: Vec<ToolAlias>,
     places: HashMap<String, usize>,
@@ -109,9 +107,7 @@ impl Tools {
                 with(&["name", "format"])?;
                 let grammar = tool.read("format", grammar)?.flatten();
                 let name = tool.need("name", text)?;
-                if grammar.is_some() && SELF_CHECKING.contains(&&*name) {
-                    self.offered.routine_grammar_of = Some(name.clone());
-                } else if grammar.is_some() {
+                if grammar.is_some() {
                     self.offered.grammar_of = Some(name.clone());
                 }
                 (ToolKind::Custom, name, grammar, Some(CUSTOM_SCHEMA.clone()))
@@ -130,9 +126,6 @@ impl Tools {
             }
             kind if is_web_search(kind) => {
                 self.offered.web_search = Some(kind.into());
-                let is_live = tool.get("external_web_access").map(Value::is_true);
-                self.offered.is_routine_search =
-                    is_live.is_some_and(|is_live| !is_live || self.has_no_sandbox);
                 return Ok(());
             }
             // OpenAI runs some of the others. The rest have no schema, as its models know them.
@@ -201,9 +194,6 @@ impl Tools {
         if self.offered.has(&name) { Ok(name) } else { Err(not_offered(&name)) }
     }
 }
-
-/// Codex's tools with grammars. It parses their input itself, and tells the model of a mistake.
-const SELF_CHECKING: [&str; 2] = ["apply_patch", "exec"];
 
 fn is_web_search(kind: &str) -> bool {
     kind.starts_with("web_search")
