@@ -25,7 +25,7 @@ The docs state both as limits. Each needs a lost or restored router folder, and 
 | Any node's copy is enough for an empty router | Not taken. Commands do not wait for a worker that is cut off, so its copy may lack a removal that a listed store has |
 | Every router strikes itself off as it stops, as before | The only router could then not restart while its store was dead. Letting it serve after 2 s anyway would be wrong if another router had run meanwhile. So the last router stays listed |
 | A router's former disk must speak too | Not taken. A lone router that lost its volume would serve nobody until an operator came, though its workers have the ledger |
-| Tell a restored folder by its files' inodes or times | Not tried. It is the kind of inference that this change removes |
+| Tell a restored folder by its files' inodes or times | First left untried, as the kind of inference that this change removes. [Added later](bugs/restored_router_serves_alone.md), since a mistake only makes the router wait |
 
 **A wrong first design.** A stopping router struck itself off if its ledger listed another, and looked again after telling the rest. The random histories broke that at seed 27,897 of the first 30,000. Two routers each counted on the other and missed each other's strike. A third, which had stopped earlier, then heard from a worker that nobody was listed, and served without two confirmed commands. An independent test (by a model) found its other half at the same time: a router counted on one that had been killed, and then could not restart.
 

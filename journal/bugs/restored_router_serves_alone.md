@@ -5,6 +5,20 @@
 **How it shows.** A router's folder is put back from a backup that is older than a removal, and its tenants file has the key again. Every store and other router is down. After 2 s the router takes that key, until one of them returns.
 The same happens to [a new router of which nobody is left to know](unheard_router_is_not_awaited.md).
 
-**Why no fix exists.** The router has exactly the files and hears exactly the nodes that it would if the backup were its current folder, no removal had been made, and the store were dead. In that history it must serve, or one dead node stops the cluster. Only a fact outside the folder, such as a counter in hardware, could tell the two apart.
+**Fix, for most backups.** This page first said that no fix exists. That overlooked what the file system knows, by which [stores already tell their copies](../store-copies-of-disks.md). A router writes its ledger as a new file, so that is never born after its last write. A copy that keeps times always is. A router on such a copy no longer serves alone, nor offers its listing to others as proof. It waits for a store or a router that has a ledger.
 
-**Test.** `test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store_is_down` is expected to fail.
+| How the ledger came | Born after its last write |
+|---|---|
+| Written in place, then renamed with its folder, or given to another owner | No |
+| `cp -a`, `tar`, or `cp -p` over the current file | Yes |
+| `cp -r` | No |
+
+We considered the stores' way, a file with the folder's inode. It would catch `cp -r` into a new folder, but miss any backup that is unpacked into the existing one, as on a mounted volume. It would also add to the stored format.
+
+**A wrong first version** waited for a *listed* member, as a router with an empty folder does. A test that moves a whole folder of `up` by `tar` then never became ready, since the stores' copies count as new disks. So any copy's word ends the wait, and a cluster that is wholly put back from a backup serves what that backup knew.
+
+**Cost.** A router whose current folder was moved by copying waits too, if all other members are down, until one returns or they are forgotten. That happens once, since it then writes the ledger anew.
+
+**What remains** is a snapshot of the disk, a copy that keeps no times, and a file system with no times of birth. No fix exists for a snapshot, and the others show as little in the files that a router keeps. The router has exactly the files and hears exactly the nodes that it would if the backup were its current folder, no removal had been made, and the store were dead. In that history it must serve, or one dead node stops the cluster. Only a fact outside the folder, such as a counter in hardware, could tell the two apart.
+
+**Tests.** `test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store_is_down` and `test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once` pass. `test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down` is expected to fail.

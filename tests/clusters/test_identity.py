@@ -226,7 +226,6 @@ def test_a_router_on_a_backup_of_its_folder_hears_its_store_before_it_answers(no
     assert answer == [False]
 
 
-@known_bug("restored_router_serves_alone")
 def test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store_is_down(nodes):
     router, _, _ = start(nodes)
     folder, backup = nodes.folder / router.name, nodes.folder / "backup"
@@ -234,6 +233,33 @@ def test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store
     remove(nodes, router, "acme"), list_keys(nodes, acme=["a"], other=["o"])
     [it.stop() for it in nodes.nodes], shutil.rmtree(folder), backup.rename(folder)
     promise(serves_nobody(router.start()))
+
+
+@known_bug("restored_router_serves_alone")
+def test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down(nodes):
+    router, _, _ = start(nodes)
+    router.stop()
+    snapshot = contents(nodes.folder / router.name)
+    router.start(), nodes.ready()
+    remove(nodes, router, "acme"), list_keys(nodes, acme=["a"], other=["o"])
+    [it.stop() for it in nodes.nodes]
+    [file.write_bytes(held) for file, held in snapshot.items()]
+    promise(serves_nobody(router.start()))
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once(nodes, is_store_lost):
+    router, _, store = start(nodes)
+    store.kill(), router.stop()
+    router.start(
+        "--data", copy := shutil.copytree(nodes.folder / router.name, nodes.folder / "copy")
+    )
+    assert router.says(store.name, "may have missed a command") and serves_nobody(router)
+    assert forget(router, store.name) == 0 if is_store_lost else store.start()
+    eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness")
+    assert is_store_lost or purge(router, "other").returncode == 0
+    store.kill(), router.restart("--data", copy)
+    eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness without the store")
 
 
 @pytest.mark.parametrize(

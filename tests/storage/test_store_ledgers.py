@@ -75,7 +75,9 @@ def test_a_restored_store_brings_a_removal_back_to_a_router_with_an_old_folder(n
     folder, backup = nodes.folder / router.name, nodes.folder / "backup"
     cached(router, "o", PROMPT)
     eventually(lambda: store.holders("other", PROMPT), "the save")
-    router.stop(), shutil.copytree(folder, nodes.folder / "old"), router.start(), nodes.ready()
+    # A copy that keeps no times does not show what it is.
+    router.stop(), shutil.copytree(folder, nodes.folder / "old", copy_function=shutil.copy)
+    router.start(), nodes.ready()
     remove(nodes, router, "acme")
     [it.stop() for it in nodes.nodes]
     assert quillpath("store", "backup", "--data", store.data, "--to", backup).returncode == 0

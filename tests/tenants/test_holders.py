@@ -67,7 +67,8 @@ def test_a_router_and_a_store_that_missed_a_rotation_erase_nothing(nodes, folder
         if folder == "lost":
             nodes.begin_again(router)
         if folder == "restored":
-            shutil.copytree(backup, data)
+            # With its times, it would show what it is, and the router would wait for the store.
+            shutil.copytree(backup, data, copy_function=shutil.copy)
         nodes.tenants.write_text(text)
         router.start(), worker.start()
         nodes.ready()

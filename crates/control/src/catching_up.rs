@@ -10,8 +10,8 @@ use quillpath_core::stamp::DiskRole;
 
 use crate::Seat;
 
-/// How long a router whose own disk is listed waits for another's word. Nothing shows that its
-/// folder has been put back from a backup, but to wait for ever would let one dead node stop it.
+/// How long a router whose own disk is listed waits for another's word. Its folder may be a backup
+/// that does not show it, but to wait for ever would let one dead node stop it.
 /// Nodes dial twice a second.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -44,6 +44,7 @@ impl fmt::Display for Awaited {
 pub struct CatchingUp {
     /// What its folder held.
     own: Witness,
+    is_copy: bool,
     began: Time,
     /// Those whose ledgers have been merged.
     heard: Vec<Witness>,
@@ -51,12 +52,18 @@ pub struct CatchingUp {
 
 impl CatchingUp {
     pub fn new(seat: &Seat, folder: &Ledger, now: Time) -> Self {
-        Self { own: folder.witness(DiskRole::Router, &seat.disk), began: now, heard: Vec::new() }
+        let own = folder.witness(DiskRole::Router, &seat.disk);
+        Self { own, is_copy: false, began: now, heard: Vec::new() }
+    }
+
+    /// Its folder is a copy, so its disk may since have confirmed commands that it lacks.
+    pub fn doubt_folder(&mut self) {
+        self.is_copy = true;
     }
 
     /// What this router tells others until it has caught up.
     pub fn witness(&self) -> Witness {
-        self.own.clone()
+        Witness { listed_at: self.own.listed_at.filter(|_| !self.is_copy), ..self.own.clone() }
     }
 
     /// Call it once that node's ledger has been merged.
@@ -72,8 +79,10 @@ impl CatchingUp {
         }
         let disks = &ledger.members.disks;
         let is_current = |it: &Witness| disks.is_current(&seat.here, it);
+        // If a whole cluster has been moved by copying, only copies can speak.
+        let trusts_folder = !self.is_copy || self.heard.iter().any(|it| it.has_ledger);
         if self.heard.iter().any(is_current)
-            || is_current(&self.own) && now - self.began >= PATIENCE
+            || trusts_folder && is_current(&self.own) && now - self.began >= PATIENCE
         {
             return None;
         }

@@ -85,8 +85,13 @@ impl Directory {
 
     /// Call it before any link is accepted.
     pub(super) fn begin_catching_up(self: &Arc<Self>, network: &Network) {
-        *self.hearing.catching_up.lock() =
+        let mut state =
             self.seat().map(|seat| CatchingUp::new(&seat, &self.ledger.get(), clock::now()));
+        if let Some(state) = state.as_mut().filter(|_| self.ledger.was_copied()) {
+            info!("this router's folder is a copy, which may lack commands");
+            state.doubt_folder();
+        }
+        *self.hearing.catching_up.lock() = state;
         self.review_standing();
         let (directory, network) = (self.clone(), network.clone());
         tokio::spawn(self.hearing.is_done.clone().run_until_cancelled_owned(async move {

@@ -77,6 +77,13 @@ impl StateFile {
         fs::metadata(&self.path).ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()))
     }
 
+    /// Whether the file was made after it was last written, as a copy that keeps times is. A plain
+    /// copy and a snapshot of a disk show nothing, and nor does a file system with no times of birth.
+    pub fn is_copy(&self) -> bool {
+        let times = fs::metadata(&self.path).and_then(|it| Ok((it.created()?, it.modified()?)));
+        times.is_ok_and(|(born, written)| born > written)
+    }
+
     pub fn save(&self, value: &impl Serialize) -> Result<()> {
         self.write(|| {
             let contents = serde_json::value::to_raw_value(value)?;

@@ -41,6 +41,7 @@ struct Saving {
     stamp: Option<Stamp>,
     disk: Option<quillpath_core::stamp::Stamp>,
     found: Ledger,
+    is_copy: bool,
 }
 
 impl SharedLedger {
@@ -102,17 +103,25 @@ impl SharedLedger {
     /// Reads the copy in `folder`. Call once.
     pub fn read_from(&self, folder: &Path) -> Result<()> {
         // First, so that a file which is replaced meanwhile is read again, and no other is.
-        let stamp = StateFile::new(folder, FILE).stamp();
+        let file = StateFile::new(folder, FILE);
+        let (stamp, is_copy) = (file.stamp(), file.is_copy());
         let found = folder::read(folder, self.get().cluster)?;
         let disk = crate::stamp::read(folder)?;
         self.merge(&found);
-        *self.saving.lock() = Some(Saving { folder: folder.into(), stamp, disk, found });
+        *self.saving.lock() = Some(Saving { folder: folder.into(), stamp, disk, found, is_copy });
         Ok(())
+    }
+
+    /// Whether the file that was read is known to be a copy. Ask before it is kept saved.
+    pub fn was_copied(&self) -> bool {
+        self.saving.lock().as_ref().is_some_and(|it| it.is_copy)
     }
 
     /// Writes every change from now on to the folder that has been read, if one has.
     pub fn keep_saved(&self) {
-        let Some(Saving { folder, stamp, disk, found }) = self.saving.lock().take() else { return };
+        let Some(Saving { folder, stamp, disk, found, .. }) = self.saving.lock().take() else {
+            return;
+        };
         let (saved, watcher) = watch::channel(found.into());
         self.saved.set(watcher).expect("a ledger has one file");
         tokio::spawn(saving::keep_saved(self.subscribe(), folder, (stamp, disk), saved));
