@@ -31,3 +31,5 @@ It would also reach only earlier turns without a parser, since an engine's parse
 
 No rule can be right. With `T` for `\n</think>\n\n`, the reasoning `A T B` with the answer `C`, and the reasoning `A` with the answer `B T C`, are the same text and were the same ids.
 How often a real model spells a quoted tag in ordinary tokens was not measured: no model that reasons could be downloaded.
+
+The bridge has since come to stream every answer, and to ask for ids. Neither helps: the two readings have the same ids, and an earlier turn comes back from the client as text alone.

@@ -26,6 +26,7 @@ The argument above overlooked two things. The usual way for both places to fail 
 | Refuse new requests as soon as a line is kept nowhere | Built. With every write failing, one request of three was answered, where all had been |
 | Claim the whole 64 MiB | Not built. Half of 8 MiB covers 8,000 open requests, which is about what a busy router has |
 | End accepted answers in an error until their lines are kept | Not built. A stream's tokens have been delivered by then, so the bill gains nothing, and a disk that hangs for two seconds would break every stream |
+| Write a line as each request begins, and refuse it if that fails | Not built. The tokens to bill are known only at its end, when no disk takes them. Every request would wait for a write, to save a line with no counts |
 | Copy lines to another node | Not built. It needs a second spool, on the wire, and does nothing for a lone router |
 
 **What remains** is the lines of the requests that are open at the moment when every disk dies or hangs, if the router ends before one recovers. Any kill loses as many lines, those of its open streams. The difference is that these answers were whole. No place is left on that machine to keep them.

@@ -6,4 +6,6 @@
 
 **Why it has no fix.** The nodes that are left have just what they would have if the router had never started. It could serve only once every member had heard of it, but then one dead node would stop every new router. A majority would do, and that is consensus.
 
+The wiped store's `--routers` still has the new router's address, so commands could wait for every address in a node's flags. But the flag is the same if that router never started, or was retired long ago, and an address has no disk that could confirm or be forgotten. That is the weighing of addresses that stamps replaced. The router must also have been cut off all along, and an operator must have declared the wiped disk lost.
+
 **Test.** `test_a_purge_waits_for_a_router_of_which_only_a_store_has_heard` passes while the store keeps its folder, and is expected to fail once that is wiped.

@@ -36,3 +36,6 @@ that the router cannot read. The doubt is the safe side, since a cut call would 
 - *Keep the stop strings from the engine,* so that no call is ever cut. In 24 of 78 answers the client then got calls that the model had made after the stop. A call that is run wrongly is worse than one that is doubted.
 
 So it stays open for an engine that gives no ids: SGLang before 0.5.23 in a stream, and servers of other kinds.
+
+**Log-probabilities** were the last way left to see the model's own text, and were checked in SGLang's source and issues, not live. With a parser its streams dropped them (issue 28456, of June 2026), and some kinds of speculative decoding give none (issue 10660). The releases that have mended the first and still lack ids are better served by an upgrade.
+Other servers may refuse the field, so asking would risk every request with tools and stop strings. An engine that gives neither, as in the expected failure, sends the same bytes for both answers. That the bridge now always streams and takes stop strings out itself changes nothing, since the engine's parser has swallowed the text by then.
