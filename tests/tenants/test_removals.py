@@ -1,5 +1,6 @@
 """Only a command erases a tenant, and what it has confirmed stays true."""
 
+import os
 import shutil
 
 import pytest
@@ -214,7 +215,7 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     router, worker, store = filled(nodes, "--cluster-secret-file", secret)
     store.stop(), router.kill()
     del router.argv[(at := router.argv.index("--data")) : at + 2]
-    shutil.move(nodes.folder / router.name, nodes.folder / "state/quillpath/routers" / router.name)
+    os.renames(nodes.folder / router.name, nodes.folder / "state/quillpath/routers" / router.name)
     router.start(env=state)
     nodes.ready()
     remove(nodes, router, "acme", absent=store)
