@@ -7,9 +7,9 @@ import time
 import pytest
 from clients import expected, prompt_of
 from cluster import eventually
-from fleet import ask, metric
+from fleet import ask, known_bug, metric, promise
 from test_usage import usage
-from world import prompt_at
+from world import answered, cell_of, prompt_at
 
 
 def start_with_workers_in_b(world, *flags, **settings):
@@ -34,6 +34,23 @@ def test_a_request_whose_home_loses_a_router_counts_once_and_gets_no_hit_from_it
     usages = [json.loads(it.result().body)["usage"] for it in answers]
     assert {it["prompt_tokens_details"]["cached_tokens"] for it in usages} == {0}
     assert send([2], 1).headers["x-ratelimit-remaining-requests"] == "88"
+
+
+@known_bug("tries_in_two_cells_count_twice")
+def test_a_request_that_was_sent_to_a_home_which_is_cut_off_counts_once(world):
+    def left():
+        return int(answered(world["a"], prompt).headers["x-ratelimit-remaining-requests"])
+
+    limits = {"acme": "requests_per_minute = 1000"}
+    world.start("ab", limits=limits)
+    prompt = prompt_at(world["a"], "b")
+    time.sleep(2)
+    before = left()
+    with world.cut("ab", "ba"):
+        assert cell_of(answered(world["a"], prompt)) == "a"
+    world.ready()
+    time.sleep(3)
+    promise(left() >= before - 2)
 
 
 @pytest.mark.long
