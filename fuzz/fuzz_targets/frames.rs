@@ -2,7 +2,9 @@
 #![no_main]
 
 use quillpath_core::wire::frame::{Item, Reader, decode, encode, encode_piece};
-use quillpath_core::wire::{FromPeer, FromRouter, FromStore, ToPeer, ToRouter, ToStore};
+use quillpath_core::wire::{
+    FromCell, FromPeer, FromRouter, FromStore, Greeting, ToBulk, ToCell, ToPeer, ToRouter, ToStore,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -47,4 +49,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check::<FromPeer>(bytes);
     check::<ToStore>(bytes);
     check::<FromStore>(bytes);
+    check::<ToBulk>(bytes);
+    check::<ToCell>(bytes);
+    check::<FromCell>(bytes);
+    check::<Greeting>(bytes);
 });

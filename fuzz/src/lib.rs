@@ -11,3 +11,11 @@ pub fn messages<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T
         Some(message)
     })
 }
+
+/// A file with these bytes, for as long as it is held.
+#[cfg(feature = "nodes")]
+pub fn saved(bytes: &[u8]) -> tempfile::NamedTempFile {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    std::io::Write::write_all(&mut file, bytes).unwrap();
+    file
+}

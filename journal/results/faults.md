@@ -47,3 +47,27 @@ For 0.2.0, each ran for three minutes on one core of a busy machine. `frames` no
 | `engine_lists` | An entry reads the same once `up` has passed it on | 2.2M, in two minutes | `http://a[::1]` was taken for the host `a[`. `//v1` left a slash in each path |
 
 All three are fixed, and the counts are from after that. `tenants` had passed its first 0.5M inputs. `moved_streams` does not check that a continuation is the right one.
+
+### For 0.3.0
+
+Those six targets, and the wider `frames`, had left the tree with 2987039a and never returned. They are back. `tenants` no longer checks that a slip revokes nothing, since that reader is now private, and a ticket no longer names its weights.
+
+Each ran on one core of a busy machine, from its seeds alone, with the crates of 5850f79a. None failed.
+
+| Target | Seconds | Inputs |
+|---|--:|--:|
+| `frames`, before it was widened | 300 | 32.3M |
+| `frames`, from that run's corpus | 180 | 12.9M |
+| `reports` | 300 | 4.6M |
+| `worker` | 300 | 0.48M |
+| `store` | 300 | 3.9M |
+| `engine_events` | 300 | 6.2M |
+| `bodies` | 300 | 0.04M |
+| `moved_streams` | 180 | 1.2M |
+| `tickets` | 180 | 2.9M |
+| `tenants` | 180 | 4.5M |
+| `usage` | 180 | 0.36M |
+| `traces` | 180 | 2.4M |
+| `engine_lists` | 180 | 1.6M |
+
+The lints compile only the first eight targets, so the last four can rot unseen.
