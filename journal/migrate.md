@@ -46,6 +46,26 @@ The same two programs then ran as two hosts' `up`, one of which joined the other
 - **A joined host that had missed a change of secret** brought old purges too, since its first router's secret was taken for the one in force. The secret that is given now always counts.
 - **A cell's only router** had struck itself off as it stopped, so after its migration it waited for a store that might be gone. It is now listed.
 
+## The steps as written, for 0.3.0
+
+An independent test (by a model) made clusters with a quick build of c50942ea, and followed the changelog with one of 5f42be19. Each cell had two routers and two stores. Of seven tenants one was purged, one removed, one removed and added again, one rotated and one at its limit, and 40 prompts had been answered.
+
+A run passed if the 22 living prompts hit from the stores with the same answers, the 12 erased ones missed, dead keys got 401, removed ones did so even with the file from before, the limit still gave 429, `usage` read the old log alike, a new purge was confirmed, and `tenant hash` kept a cache.
+
+| Cluster | Runs that passed |
+|---|---|
+| `up`; `up --cells`; `up` after 13 kills of `migrate --dir` | 1 of 1 each |
+| By hand, with one router's default folder, and 72 kills of `migrate` at ever later times | 1 of 1 |
+| Two cells by hand | 2 of 3 |
+| A bridge and the fake vLLM, which kept running with the old plug-in | 1 of 3 |
+
+The failures were misses, and a restart from c50942ea to itself had such misses too.
+
+- **Cells.** Three of 22 prompts missed. In the control, the one miss had first been answered in the other cell, as happens when a busy home passes a conversation on. We infer the same for the three, whose cells we had not recorded.
+- **The engine.** The oldest prompts missed. We first blamed requests that came too fast for the bridge to save, but a pause changed nothing. The stores were too small for the engine's blocks. With larger ones, all hit.
+
+`tests/releases/0.3.0.tar.gz` now holds a folder of this release, which later ones must open with no step. The tests of older archives did not fit it: an unpacked store is a copy, so purges wait for the original until it is forgotten. If the routers' folders are gone too, the new router waits for `store-0` while a `store-0` is running, which is by design but reads oddly.
+
 ## What was given up
 
 - A key that had two caches under 92908b1b keeps the one that was in use. Choosing between them had every request of such a tenant prepared twice.

@@ -6,6 +6,7 @@ Run it with that release's binary as QUILLPATH_BIN, and with the rigs in its sou
 
 KIND is `tenants`, `keyless`, `edits`, `engine`, `history` or `cells`. The last two need 0.2.0.
 For `engine`, give 0.2.0 the fake_vllm.py of c50942ea, whose blocks' names fit any machine.
+From 0.3.0 on, record `tenants` with each release, and add it to `STAMPED` in test_upgrade.py.
 """
 
 import hashlib
@@ -47,7 +48,7 @@ def pack(folder, archive):
         for path in sorted(folder.iterdir()):
             folders = ("router", "store", "bridge", "backup", "home")
             is_state = path.is_dir() and path.name.startswith(folders)
-            if is_state or path.name in SECRETS or path.suffix == ".toml":
+            if is_state or path.name in SECRETS or path.suffix in (".toml", ".id"):
                 tar.add(path, path.name)
 
 

@@ -20,6 +20,8 @@ pytestmark = pytest.mark.patient
 #: Those whose tenants had no ids, and those after them.
 EARLY, LATER = ["0.1.0", "674b11b", "4998ff3", "9bb35fe", "92908b1b"], ["41f27eb5", "c50942ea"]
 RELEASES = EARLY + LATER
+#: Those whose folders need no migration.
+STAMPED = ["0.3.0"]
 # A slow worker leaves the stores time to win their race against it, even on a busy machine.
 SLOW = ["--speed", 0.1]
 
@@ -95,22 +97,30 @@ def test_every_block_that_a_release_stored_is_held_and_passes_its_check(release,
         purged = quillpath("purge", "a-stranger", "--unlisted", "--dir", cluster.folder)
         # The first two releases' blocks name no tenant, which only a finished purge reports.
         assert purged.returncode == ("name no tenant" in purged.stderr) == (release in EARLY[:2])
-        for store in cluster.stores:
-            assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
-        for prompt, fields in REQUESTS:
-            tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
-            ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
-            assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
-            # A worker that held the trunk would compute a short branch, and not read it.
-            cluster.workers[0].call("/reset_prefix_cache", {})
-            eventually(lambda: is_empty(cluster.routers[0]), "the router to hear of the reset")
-            response = complete(cluster.routers[0], prompt, **fields)
-            assert text_of(response) == expected(prompt, **fields)
-            # More than it shares with the trunk, so that the branch's own blocks are checked too.
-            assert sources(response)["store"] > (1504 if len(prompt) > 1504 else 0)
-        assert (
-            "quillpath_worker_failed_checks_total 0\n" in cluster.workers[0].call("/metrics").text
-        )
+        assert_every_block_serves(cluster)
+
+
+@pytest.mark.parametrize("release", STAMPED)
+def test_a_stamped_folder_opens_with_every_block_and_no_step(release):
+    with up(*FLAGS, *SLOW, tenants=KEYS, unpack=archive(release)) as cluster:
+        assert_every_block_serves(cluster)
+
+
+def assert_every_block_serves(cluster):
+    for store in cluster.stores:
+        assert "quillpath_store_disk_failures_total 0\n" in store.call("/metrics").text
+    for prompt, fields in REQUESTS:
+        tenant, salt = fields.get("tenant", "acme"), fields.get("cache_salt")
+        ranges = [r for s in cluster.stores for r in s.holders(tenant, prompt, cache_salt=salt)]
+        assert sum(r["to_block"] - r["from_block"] for r in ranges) == len(prompt) // 16
+        # A worker that held the trunk would compute a short branch, and not read it.
+        cluster.workers[0].call("/reset_prefix_cache", {})
+        eventually(lambda: is_empty(cluster.routers[0]), "the router to hear of the reset")
+        response = complete(cluster.routers[0], prompt, **fields)
+        assert text_of(response) == expected(prompt, **fields)
+        # More than it shares with the trunk, so that the branch's own blocks are checked too.
+        assert sources(response)["store"] > (1504 if len(prompt) > 1504 else 0)
+    assert "quillpath_worker_failed_checks_total 0\n" in cluster.workers[0].call("/metrics").text
 
 
 @pytest.mark.parametrize("release", RELEASES)
