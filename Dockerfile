@@ -3,7 +3,7 @@ RUN apt-get update && apt-get install -y busybox-static
 WORKDIR /src
 COPY . .
 # For --version, if the source is neither a clone nor an archive.
-ARG SOURCE_COMMIT
+ARG SOURCE_COMMIT=""
 RUN mkdir -p .git/objects && RUSTFLAGS=-Ctarget-feature=+crt-static cargo install --locked \
     --path crates/quillpath --target "$(rustc --print host-tuple)" --root /built
 RUN scripts/image-files /built/bin/quillpath /files
@@ -14,7 +14,6 @@ COPY --from=build /files /
 
 FROM scratch
 COPY --from=files / /
-COPY --from=files --chown=10001:10001 /data /data
 USER 10001:10001
 WORKDIR /data
 ENV PATH=/usr/local/bin:/bin QUILLPATH_LOG_FORMAT=json XDG_STATE_HOME=/data
