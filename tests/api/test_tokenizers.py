@@ -6,9 +6,9 @@ import threading
 import time
 
 import pytest
-from cluster import eventually
+from cluster import eventually, request
 from engine import MODEL, Engine
-from fleet import ask, credit, repeating
+from fleet import ask, credit, metric, repeating
 
 TEXT = "def add(a, b): return a + b\n" * 8
 CHAT = [{"role": "user", "content": TEXT}]
@@ -153,6 +153,17 @@ def test_other_files_at_the_path_that_an_engine_names_are_not_used(nodes, tmp_pa
     router, _ = serve(nodes, [], {"root": folder_for(tmp_path / "model", **other)})
     router.says("gives other tokens")
     assert "--model-tokenizer" in status(router)["advice"]
+
+
+@pytest.mark.parametrize("is_given", [False, True], ids=["none", "wrong"])
+def test_only_a_wrong_tokeniser_raises_the_alarm(nodes, tmp_path, is_given):
+    folder = folder_for(tmp_path / "model", mark="===")
+    flags = [f"--model-tokenizer={MODEL}={folder}"] * is_given
+    router, _ = serve(nodes, flags, {"can_count": False})
+    for turn in range(20):
+        chat = {"model": MODEL, "messages": [{"role": "user", "content": f"{turn}{TEXT}"}]}
+        assert request(f"{router.url}/v1/chat/completions", chat).status == 200
+    assert metric(nodes["bridge-0"], "bridge_mismatch_alarm") == is_given
 
 
 def test_a_version_gets_no_prompt_that_was_fitted_to_another_versions_template(nodes):

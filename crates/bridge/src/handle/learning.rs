@@ -147,7 +147,10 @@ impl Handle {
                 let most = relay.cached_anywhere.max(forecast.cached + loaded);
                 let cached = engine.cached.map(|hit| hit.clamp(forecast.cached, most));
                 let before = state.alarm.raised();
-                metrics.mismatched(state.alarm.compare(Counts { cached, ..ours }, engine));
+                // A router without the model's tokeniser is not expected to count as the engine does.
+                if !relay.is_guessed {
+                    metrics.mismatched(state.alarm.compare(Counts { cached, ..ours }, engine));
+                }
                 match state.alarm.raised() {
                     raised if raised == before => {}
                     Some(cause) => tracing::warn!("cache credit is not exact: {cause}"),
