@@ -109,7 +109,7 @@ Reads that fail for under 30 s lose nothing, and damage loses only the blocks th
 | Degraded | At least 1% of requests are refused, fail or time out, a node is broken or misconfigured, a worker gets no answer from a store at its `--advertise` address, a store has been unable to confirm a purge for 10 s, or a router reaches under half as many workers as another does |
 | Healthy | None of that is so |
 
-A cell with no workers is only degraded while another cell takes its requests. A router's expired certificate degrades health too.
+A cell with no workers is only degraded while another cell takes its requests, unless it has lost a model that no such cell serves. A router's expired certificate degrades health too.
 
 A request *times out* if its client leaves with no token after 2 s more than its own work takes. That is its whole prompt at the mean pace
 of the model's workers, and an engine's unstreamed answer of the tenant's usual length at 50 tokens a second. Any wait that `max_wait_s` adds is allowed too.

@@ -1,7 +1,11 @@
 """Limits and health mean the same in several cells as in one."""
 
+import json
 import re
 import time
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 
 import pytest
 from clients import expected, prompt_of, quillpath
@@ -89,6 +93,31 @@ def test_a_drained_cell_that_refuses_what_only_it_serves_shows_as_an_outage_ever
             table = quillpath("status", "--admin", router.admin).stdout
             assert re.search(r"(?m)^ *b +- +outage ", table), table
         eventually(lambda: cells_at(world["a"])["b"]["load"]["refused_share"] == 1, "refusals")
+
+
+@pytest.mark.parametrize("model, level", [("other", "outage"), ("stand-in", "degraded")])
+def test_a_cell_without_workers_has_an_outage_if_it_alone_served_their_model(world, model, level):
+    def health():
+        return world["b"].call("/status").json()["health"]
+
+    start(world, a=[""], b=[f"--model={model}"])
+    world.ready()
+    world.cells["b"]["worker-0"].kill()
+    eventually(lambda: "1 worker is lost: worker-0." in health()["problems"], "the loss to show")
+    assert health()["level"] == level, health()
+
+
+def test_a_cell_that_refuses_a_third_of_its_requests_is_not_called_live(world, tmp_path):
+    world.start("ab")
+    status = world["a"].call("/status").json()
+    status["cells"][1]["load"]["refused_share"] = 0.33
+    (tmp_path / "status").write_text(json.dumps(status))
+    handler = partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        table = quillpath("status", "--admin", f"127.0.0.1:{server.server_port}").stdout
+        server.shutdown()
+    assert re.search(r"(?m)^ *a +- +live .*\n *b +- +refusing ", table), table
 
 
 def billed_to_ann(world):

@@ -516,6 +516,15 @@ def test_the_table_of_cells_gives_each_ones_load_and_page(page, world):
     expect(page.locator("#verdict")).to_contain_text("for this cell alone: ask b too.")
 
 
+def test_a_cell_that_refuses_a_third_of_its_requests_is_not_called_live(page, world):
+    world.start("ab")
+    status = world["a"].call("/status").json()
+    status["cells"][1]["load"]["refused_share"] = 0.33
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    page.goto(world["a"].admin)
+    expect(page.locator("#cells td[data-label=State]")).to_have_text(["live", "refusing"])
+
+
 def test_the_verdict_follows_a_drain_while_its_text_is_selected(page, nodes, pool):
     router, seen = nodes.router(), []
     page.goto(router.answers("/live").admin)

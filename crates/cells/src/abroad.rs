@@ -88,6 +88,14 @@ impl Cells {
         })
     }
 
+    /// The models that have workers in another cell which takes requests.
+    pub fn open_models(&self) -> Vec<Arc<str>> {
+        let view = self.view.read();
+        let open = view.abroad.iter().filter(|it| it.1 == Access::Open);
+        let served = open.flat_map(|it| &*it.2).filter(|it| !it.served_as.is_empty());
+        served.map(|it| it.name.clone()).collect()
+    }
+
     /// Whether any name may be that of a lost cell.
     pub fn lacks_names(&self) -> bool {
         self.view.read().lacks_names

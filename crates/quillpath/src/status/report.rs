@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
+use quillpath_cells::{CellState, CellStatus};
 use quillpath_load::printable;
 use quillpath_router::admin::Status;
 use quillpath_router::metrics::{Interval, Shares, Tokens};
-use quillpath_router::monitor::{Cluster, Level, ModelStatus, NodeStatus, State};
+use quillpath_router::monitor::{Cluster, DEGRADED_SHARE, Level, ModelStatus, NodeStatus, State};
 
 use crate::table::write_rows;
 
@@ -40,7 +41,7 @@ impl Display for Reports<'_> {
             [
                 cell.name.to_string(),
                 cell.region.as_deref().unwrap_or("-").into(),
-                if cell.has_outage { "outage".into() } else { crate::cell::words(cell.state) },
+                condition(cell),
                 cell.routers.len().to_string(),
                 cell.workers.to_string(),
                 format!("{:.0}%", 100.0 * cell.fill),
@@ -56,6 +57,16 @@ impl Display for Reports<'_> {
             "Requests", "Saturation", "Refused", "Forwards",
         ];
         write_table(f, heads, rows)
+    }
+}
+
+/// A cell's state, unless its requests fare worse than that suggests.
+fn condition(cell: &CellStatus) -> String {
+    let refused = cell.load.as_ref().map_or(0.0, |it| it.refused_share);
+    match cell.state {
+        _ if cell.has_outage => "outage".into(),
+        CellState::Live if f64::from(refused) >= DEGRADED_SHARE => "refusing".into(),
+        state => crate::cell::words(state),
     }
 }
 

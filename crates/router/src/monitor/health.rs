@@ -10,7 +10,7 @@ use crate::metrics::{TenantTraffic, hastiest};
 use quillpath_api::RefusalKind;
 
 /// The shares of requests that may be refused or fail before the service is degraded, and is out.
-const DEGRADED_SHARE: f64 = 0.01;
+pub const DEGRADED_SHARE: f64 = 0.01;
 const OUTAGE_SHARE: f64 = 0.5;
 /// A replacement may have another name, so a lost node stops counting against health after a while.
 const MOURNING_S: u64 = 3600;
@@ -83,7 +83,9 @@ impl Health {
         } else if !has_workers {
             problems.push((Level::Outage, "No worker takes requests.".into()));
         }
-        for model in cluster.models.iter().filter(|model| has_workers && model.workers == 0) {
+        let is_abroad = |name: &str| cluster.models_abroad.iter().any(|it| **it == *name);
+        let is_own = |name| has_workers || cluster.can_forward && !is_abroad(name);
+        for model in cluster.models.iter().filter(|it| it.workers == 0 && is_own(&it.name)) {
             // Otherwise it was retired on purpose.
             let is_missed = troubled.iter().any(|it| it.model.as_ref() == Some(&model.name));
             if is_missed || model.is_lost || model.requests.refused() > 0 {

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
 pub use self::cache_loss::CacheLoss;
-pub use self::health::{Health, Level};
+pub use self::health::{DEGRADED_SHARE, Health, Level};
 use self::models::CLEARING_S;
 pub use self::models::{Break, ModelStatus};
 pub use self::peers::RouterStatus;
@@ -87,6 +87,9 @@ pub struct Cluster {
     /// Another cell takes the requests that this one cannot.
     #[serde(skip)]
     pub can_forward: bool,
+    /// The models for which it can do so.
+    #[serde(skip)]
+    pub models_abroad: Vec<Arc<str>>,
 }
 
 pub struct View {
@@ -324,6 +327,7 @@ impl Monitor {
         let cells = self.cells.as_ref().map(|it| it.status()).unwrap_or_default();
         let cluster = Cluster {
             can_forward: cells.iter().any(CellStatus::serves_others),
+            models_abroad: self.cells.as_ref().map(|it| it.open_models()).unwrap_or_default(),
             in_flight: peers.answering(now.time).map(|router| router.sample.in_flight).sum(),
             held: peers.answering(now.time).map(|router| router.held).sum(),
             cache_loss: CacheLoss::of(&interval.computed_tokens)

@@ -9,9 +9,16 @@ function nameOf({ name, own, load }) {
   return load?.page.startsWith("http://") ? Object.assign(element("a", "", name), { href: load.page }) : name;
 }
 
+const isRefusing = (load) => load?.refused_share >= 0.01;
+
+function conditionOf({ has_outage, state, load }) {
+  if (has_outage) return "outage";
+  return state === "live" && isRefusing(load) ? "refusing" : state;
+}
+
 function figuresOf(load) {
   if (!load) return Array(4).fill("–");
-  const refused = element("span", load.refused_share >= 0.01 ? "bad" : "", percent(load.refused_share, 1));
+  const refused = element("span", isRefusing(load) ? "bad" : "", percent(load.refused_share, 1));
   return [`${short(load.requests_per_s)}/s`, percent(load.saturation, 1), refused, `${short(load.forwarded_per_s)}/s`];
 }
 
@@ -19,9 +26,7 @@ export function showCells({ cells }) {
   const row = (cell) => [
     nameOf(cell),
     cell.region ?? "–",
-    cell.has_outage
-      ? element("span", "bad", "outage")
-      : element("span", SOUND.includes(cell.state) ? "" : "bad", words(cell.state)),
+    element("span", SOUND.includes(conditionOf(cell)) ? "" : "bad", words(conditionOf(cell))),
     whole(cell.routers.length),
     whole(cell.workers),
     `${percent(cell.fill, 1)} of its conversations`,
