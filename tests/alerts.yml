@@ -20,6 +20,7 @@ tests:
       - {series: quillpath_health, values: 0x18 1 2}
       - {series: quillpath_misconfigured_workers, values: 0x20}
       - {series: quillpath_tenants_file_bad, values: 0x20}
+      - {series: quillpath_unreached_providers, values: 0x16 1x4}
       # A year's certificate with 20 days left, and a day's with 8 hours.
       - {series: 'quillpath_certificate_start_timestamp_seconds{file="year"}', values: -29808000x20}
       - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="year"}', values: 1728000x20}
@@ -57,6 +58,7 @@ tests:
       - {series: quillpath_health, values: 2x20}
       - {series: quillpath_misconfigured_workers, values: 1x20}
       - {series: quillpath_tenants_file_bad, values: 1x20}
+      - {series: quillpath_unreached_providers, values: 1x20}
       - {series: 'quillpath_certificate_start_timestamp_seconds{file="year"}', values: -31363200x20}
       - {series: 'quillpath_certificate_expiry_timestamp_seconds{file="year"}', values: 172800x20}
       - {series: 'quillpath_certificate_start_timestamp_seconds{file="day"}', values: -82800x20}
@@ -84,6 +86,7 @@ tests:
           - {labels: '{alertname="QuillpathEngineDown"}', value: 1}
           - {labels: '{alertname="QuillpathEngineDied"}', value: 1}
           - {labels: '{alertname="QuillpathTenantsFileBad"}', value: 1}
+          - {labels: '{alertname="QuillpathSignInProviderUnreached"}', value: 1}
           - {labels: '{alertname="QuillpathCertificateExpiring"}', value: 2}
           - {labels: '{alertname="QuillpathWorkersMisconfigured"}', value: 1}
           - {labels: '{alertname="QuillpathEngineNotIsolating"}', value: 1}

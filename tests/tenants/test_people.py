@@ -17,7 +17,7 @@ import openai
 import pytest
 from clients import prompt_of, quillpath
 from cluster import ROOT, eventually
-from fleet import status_of
+from fleet import known_bug, metric, promise, repeating, status_of
 from signer import Signer, encoded, openssl
 from tenancy import cached, list_keys, send, show, takes, tenant
 from test_limits import open_stream
@@ -265,9 +265,31 @@ def test_an_outage_locks_nobody_out_and_lets_nobody_in_across_a_restart(nodes, s
         503,
     ]
     eventually(lambda: "signing keys of" in router.call("/status").text, "a notice")
+    assert metric(router, "unreached_providers") == 1
     signer.is_down, signer.published = False, [second]
     signer.awake.set()
     eventually(lambda: status(router, signer.token(key="second")) == 200, "the new key")
+    eventually(lambda: metric(router, "unreached_providers") == 0, "the alert's end")
+
+
+@known_bug("unchecked_tokens_blame_workers")
+def test_status_does_not_blame_workers_for_a_providers_outage(nodes, signer):
+    def problems():
+        return str(router.call("/status").json()["health"]["problems"])
+
+    signer.is_down = True
+    router = serve(nodes, acme=f"keys = [{signer.rule()}]")
+    assert status(router, signer.token()) == 503
+    with repeating(lambda: status(router, signer.token())):
+        text = eventually(lambda: "are refused" in (it := problems()) and it, "the refusals")
+    promise("no worker" not in text)
+
+
+def test_a_requests_story_names_its_person(nodes, signer):
+    router = serve(nodes, acme=f"keys = [{signer.rule()}]")
+    request = send(router, signer.token("bob"), PROMPT).headers["x-request-id"]
+    story = quillpath("request", request, nodes.folder / f"{router.name}.requests").stdout
+    assert "tenant acme, person bob," in story, story
 
 
 def test_saved_keys_yield_to_the_provider_and_last_only_a_day(nodes, signer, fast_clock):

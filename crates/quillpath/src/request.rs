@@ -32,6 +32,7 @@ struct Line {
     id: String,
     trace_id: Option<String>,
     tenant: String,
+    person: Option<String>,
     endpoint: String,
     model: Option<String>,
     worker: Option<String>,
@@ -92,10 +93,11 @@ fn describe(line: &Line) -> Vec<String> {
     let had_several = line.story.as_ref().is_some_and(|it| it.choices.len() > 1);
     let by = if had_several || outcome != "answered" { ", begun by " } else { " by " };
     let (model, worker) = (part(", model ", &line.model), part(by, &line.worker));
+    let person = part(", person ", &line.person);
     let first = line.first_token_ms.map_or("no".into(), |it| format!("{it:.1} ms to the"));
     let mut text = vec![
         format!("{id} ended at {time}: {outcome}{worker}{}", part(", for ", &line.cause)),
-        format!("  Request  {endpoint}, tenant {tenant}{model}"),
+        format!("  Request  {endpoint}, tenant {tenant}{person}{model}"),
         format!("  Time     {total_ms:.1} ms in all, and {first} first token"),
         format!(
             "  Prompt   {fast} tokens cached at the worker, {peer} from a peer, {store} from the store, {computed} computed"

@@ -40,4 +40,9 @@ impl Tenants {
             .map(|it| format!("{}. After {LONGEST_LOSS:?} of that, no key is served", it.cause));
         Trouble { fault: loss.or_else(|| listing.fault.clone()), notice }
     }
+
+    /// How many sign-in providers did not give their keys when they were last asked.
+    pub fn unreached_providers(&self) -> usize {
+        self.tokens.outages().len()
+    }
 }

@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: A router cannot use its tenants file. New keys do not work, and it would not restart.
           action: Run `quillpath status`, which names the line.
+      - alert: QuillpathSignInProviderUnreached
+        expr: max(quillpath_unreached_providers) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A router cannot get a provider's signing keys. After a day it takes none of its tokens.
+          action: Run `quillpath status`, which names the provider and the error.
       # A short-lived certificate counts only in the last fifth of its life, when its renewal is late.
       - alert: QuillpathCertificateExpiring
         expr: >-

@@ -166,6 +166,11 @@ impl Parts {
             u32::from(self.api.tenants().trouble().fault.is_some()),
         )?;
         scrape.gauge(
+            "unreached_providers",
+            "Sign-in providers whose signing keys this router cannot get; /status says why",
+            self.api.tenants().unreached_providers() as f64,
+        )?;
+        scrape.gauge(
             "weight_percent",
             "How much of its usual share of requests this router asks its balancer for",
             u32::from(weight::percent()),
