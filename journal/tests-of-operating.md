@@ -34,3 +34,40 @@ By reading, a loopback engine's drain does not follow it to a bridge with anothe
 - Every folder in tests/releases still opens.
 
 Not tried: a network that enforces policies, Grafana, and `$(QUILLPATH_NAME)` in the log's path, which the stand-in for the kubelet does not expand.
+
+## From the manual alone
+
+A second independent test (by a model) did the same jobs at 5f42be19, and read no code until it had done them all. It had three llama.cpp servers with SmolLM2-135M, oidc-provider 9.13, OpenAI's and Anthropic's SDKs, Prometheus and Chromium. Cells and the 500 people had stand-ins. Every job could be done. It saw no leak, wrong answer or loss.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `QuillpathEngineMispredicted` was pending for every healthy llama.cpp after some 70 chats | Routers had no tokeniser, which is optional, and the bridge compared their guesses with the engine's counts. The rules' test has only made-up series | Guesses are not compared. Leaving `prompt_length` out of the rule would have hidden a wrong template too. A tokeniser that the engine belies is not used, so now only `status` names it |
+| A provider's outage had no metric or alert, though it shuts everyone out after a day | It was only a notice | `quillpath_unreached_providers`, and an alert |
+| A cell lost the only workers of a model, and said "degraded" and that requests go to other cells | Any live cell counted as able to take them | It is an outage unless such a cell serves that model |
+| A cell that refused 38% was `live`, beside that figure | Only an outage replaced the state | `refusing`, from 1% |
+| `quillpath request` did not say who had sent the request | | It names the person |
+
+The manual lacked that `cell drain` must go to the cell's own router, that an owned llama.cpp answers 403 between an edit of the keys and `tenant keep`, and what `check` does not try.
+
+Left:
+
+- A llama.cpp with no owner raises `QuillpathEngineNotIsolating`. That is meant, since it computes every prompt whole.
+- In that 403 the advice is to empty the engine's caches. `status` gives the right one, but says "healthy".
+- Tokens that cannot be checked during a provider's outage count as `no_worker`, so `status` blames the workers before it names the provider. Three such requests at a quiet router made its verdict an outage (`unchecked_tokens_blame_workers`).
+- A cell says "healthy" while the cell to which it forwards refuses under half of the requests.
+- `check up` passes a tokeniser's folder, an engines' key file and a log's folder that do not exist. It gives no line for an engine that is listed twice.
+- A mistake in a running `up`'s file is only in its log. `tenant rotate --drop-old` counts a provider as an unnamed key.
+
+| Tried | Outcome |
+|---|---|
+| 500 people with 5 requests a minute sent 7 each, over two routers | Each got exactly 5 answers, and `usage` agreed |
+| Ten bad tokens and keys, among them expired, foreign, unsigned and altered ones | 401, with the reason |
+| A new signing key, and a withdrawn one | The first worked at once. The second stopped 59 to 63 s later |
+| The provider down, and all nodes restarted | Known keys worked, an unknown one got 503, and a day's budget stayed spent |
+| Engines added, removed, drained and put back, and a broken file, under two streaming clients | 68 of 68 answers were whole |
+| 26 rewritten forms of the configuration file, and 18 of a tenants file with people, at a running router | None was misread. Eight were refused: bare carriage returns, a Markdown fence, an empty file, an empty value and a no-break space |
+| The chart with the log, traces, volumes, policy, rules and dashboard | It renders, and `promtool` accepts the rules. It was not installed |
+| A drained cell that refused 81%, one without workers, and one that was stopped | The pages and `status` said `outage`, `down` and `lost` |
+| 5,000 lines pasted into the prompt box and deleted | 0.16 and 0.05 s |
+
+A wrong guess: the box seemed to freeze for 30 s. That was Playwright's `fill`, which does not paste.
