@@ -23,6 +23,8 @@ The router cannot find its lines there, and only `usage` sees them all. It now b
 
 Only lines with an `id` and some work are compared. Those have three times in microseconds, whereas two refusals with one client's id could be alike.
 
-**Cost.** 1.5 million lines took 3.8 to 4.2 s of CPU in three runs, against 2.1 to 2.2 s, on a busy machine. From about a million lines on, `usage` writes about 70 bytes a line to `TMPDIR`. If it cannot, it says so and counts repeats as before. Logs of cells then fail, as they did.
+**Cost.** 1.5 million lines took 3.8 to 4.2 s of CPU in three runs, against 2.1 to 2.2 s, on a busy machine. From about 1.4 million lines on, `usage` writes about 70 bytes a line to `TMPDIR`. If it cannot, it says so and counts repeats as before. Logs of cells then fail, as they did.
+
+**Two regressions** showed in an independent test (by a model), both without a writable `TMPDIR`, as in the chart's pods. A log of 925,000 lines gave no sums, since the last flush was the first to need a file. That is now handled like any other write. And digests made tries longer, so 500,000 failed where 650,000 had passed. So 96 MiB stay in memory, in place of 64.
 
 **Tests.** `test_a_line_that_was_written_just_before_a_kill_and_rotated_away_is_billed_once`, which makes the rotated file itself, since no test can time the kill. `test_a_line_that_is_repeated_in_any_file_is_billed_once` adds compression, tries and refusals.

@@ -1,5 +1,6 @@
 """An operator can see who used what, and can keep a tenant to some models."""
 
+import bisect
 import csv
 import gzip
 import io
@@ -258,6 +259,29 @@ def test_a_line_that_is_repeated_in_any_file_is_billed_once(tmp_path):
     assert usage("--by=tenant", log) == ([["acme", "4", "3", "1", "21", "32", "48"]], "")
     rows, errors = usage("--by=tenant", rotated, log)
     assert rows == [["acme", "5", "3", "2", "21", "32", "48"]] and "left out: 4." in errors
+
+
+def test_a_log_of_any_length_is_summed_without_temporary_files(tmp_path, monkeypatch):
+    def outgrows_memory(count):
+        (log := tmp_path / "log").write_bytes(line(id="a") * count)
+        [row], errors = usage("--by=tenant", log)
+        assert row[1] == str(count if "counts twice" in errors else 1)
+        return "counts twice" in errors
+
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    # Equal lines share one temporary file. The search ends at the first line that needs it.
+    assert 2 < bisect.bisect(range(1 << 16), False, lo=2, key=outgrows_memory) < 1 << 16
+
+
+def test_over_half_a_million_tries_need_no_temporary_files(tmp_path, monkeypatch):
+    place = {"request": [1_111_111_111, 4_000_000_000], "number": 0, "from_token": 0}
+    first = line(id="a", cell_try=place)
+    with (log := tmp_path / "log").open("wb") as file:
+        file.writelines(first.replace(b"1111111111", b"%d" % (10**9 + it)) for it in range(650_000))
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "absent"))
+    [row], errors = usage("--by=tenant", log)
+    log.unlink()
+    assert (row[1], errors) == ("650000", "")
 
 
 def test_a_last_try_that_was_refused_unread_keeps_a_requests_user_hits_and_output(tmp_path):

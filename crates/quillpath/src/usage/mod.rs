@@ -111,6 +111,20 @@ fn digest(line: &LogLine<'_>) -> Option<u128> {
     (line.id.is_some() && has_work).then(|| xxh3_128(line.text.as_bytes()))
 }
 
+/// Gives up a `pile` that cannot be written. Only tries cannot be summed without it.
+fn write_to(
+    pile: &mut Option<Pile>,
+    has_tries: bool,
+    write: impl FnOnce(&mut Pile) -> std::io::Result<()>,
+) -> Result<()> {
+    if let Some(Err(error)) = pile.as_mut().map(write) {
+        remark!("Cannot write a temporary file, so a repeated line counts twice: {error}");
+        *pile = None;
+    }
+    ensure!(pile.is_some() || !has_tries, "the logs of cells need room in TMPDIR");
+    Ok(())
+}
+
 /// Takes repeated lines out of the `sums`, and all but one of each request's tries.
 fn count_once(pile: Pile, mut tries: Tries, sums: &mut [Counts]) -> Result<()> {
     let mut repeats = 0_u64;
@@ -152,15 +166,11 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
         sums[row].iter_mut().zip(counts(line)).for_each(|(sum, more)| *sum += more);
         let tried = line.cell_try.map(|it| (it, line.model.is_some() && !it.is_cut));
         let digest = digest(line).filter(|_| !key.is_empty() || tried.is_some());
-        if let Some(kept) = pile.as_mut().filter(|_| digest.is_some() || tried.is_some())
-            && let Err(error) = kept.add(digest, (row, counts(line), tried))
-        {
-            remark!("Cannot write a temporary file, so a repeated line counts twice: {error}");
-            pile = None;
-        }
         has_tries |= tried.is_some();
-        ensure!(pile.is_some() || !has_tries, "the logs of cells need room in TMPDIR");
-        Ok(())
+        if digest.is_none() && tried.is_none() {
+            return Ok(());
+        }
+        write_to(&mut pile, has_tries, |it| it.add(digest, (row, counts(line), tried)))
     };
     for log in logs {
         let (path, shown) = (if log == "-" { Path::new("/dev/stdin") } else { log }, log.display());
@@ -172,6 +182,7 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
             remark!("Damaged lines in {shown}: {}. The first is line {first}.", damage.lines);
         }
     }
+    write_to(&mut pile, has_tries, Pile::flush)?;
     if let Some(pile) = pile {
         count_once(pile, tries, &mut sums).context("cannot read a temporary file")?;
     }

@@ -9,7 +9,7 @@ use tempfile::{SpooledTempFile, spooled_tempfile};
 
 use super::Counts;
 
-const MEMORY_BYTES: usize = 64 << 20;
+const MEMORY_BYTES: usize = 96 << 20;
 /// Equal lines share a part, so only one part's digests are in memory at a time.
 const PARTS: usize = 64;
 
@@ -28,6 +28,11 @@ impl Pile {
         let part = digest.map_or_else(|| fastrand::usize(..), |it| it as usize) % PARTS;
         serde_json::to_writer(&mut self.0[part], &(digest, line))?;
         writeln!(self.0[part])
+    }
+
+    /// Call it after the last line, since its buffers may be what takes a part to disk.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.0.iter_mut().try_for_each(Write::flush)
     }
 
     /// Gives each line, and whether it repeats one that has been given.
