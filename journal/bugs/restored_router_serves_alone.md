@@ -17,6 +17,10 @@ We considered the stores' way, a file with the folder's inode. It would catch `c
 
 **A wrong first version** waited for a *listed* member, as a router with an empty folder does. A test that moves a whole folder of `up` by `tar` then never became ready, since the stores' copies count as new disks. So any copy's word ends the wait, and a cluster that is wholly put back from a backup serves what that backup knew.
 
+**The second version** still hung an `up` whose folder was moved without its stores' blocks, as an independent test (by a model) found. An empty store has no ledger, so the router waited for that store's former disk. The wait now also ends once a node runs under the name of every listed member. An empty store of another name does not end it. The price is that a store whose volume failed to mount counts too, as a restored one already did. `test_a_cluster_that_is_moved_without_its_stores_blocks_serves_once_that_store_runs` has both.
+
+With `--stores 0` and no store's folder, such an `up` still waits, since that looks like a dead store. `node forget --admin` ends the wait. These needed no command: `chown -R` and `chmod -R`, a rename, hard links, a lone router, three routers copied together, tmpfs, and an overlay, whose copy-up counts as a copy. Network file systems were not tried.
+
 **Cost.** A router whose current folder was moved by copying waits too, if all other members are down, until one returns or they are forgotten. That happens once, since it then writes the ledger anew.
 
 **What remains** is a snapshot of the disk, a copy that keeps no times, and a file system with no times of birth. No fix exists for a snapshot, and the others show as little in the files that a router keeps. The router has exactly the files and hears exactly the nodes that it would if the backup were its current folder, no removal had been made, and the store were dead. In that history it must serve, or one dead node stops the cluster. Only a fact outside the folder, such as a counter in hardware, could tell the two apart.

@@ -210,10 +210,12 @@ def test_routers_that_stop_together_start_again_together(nodes):
         worker.restart(), [it.start() for it in routers]
 
 
-def test_a_router_on_a_backup_of_its_folder_hears_its_store_before_it_answers(nodes):
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with times", "without"])
+def test_a_router_on_a_backup_of_its_folder_hears_its_store_before_it_answers(nodes, copy):
     router, worker, store = start(nodes)
     folder, backup = nodes.folder / router.name, nodes.folder / "backup"
-    router.stop(), shutil.copytree(folder, backup), router.start(), nodes.ready()
+    router.stop(), shutil.copytree(folder, backup, copy_function=copy)
+    router.start(), nodes.ready()
     remove(nodes, router, "acme"), list_keys(nodes, acme=["a"], other=["o"])
     router.stop(), worker.stop(), shutil.rmtree(folder), backup.rename(folder)
     with store.paused():
@@ -260,6 +262,17 @@ def test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once(nodes, i
     assert is_store_lost or purge(router, "other").returncode == 0
     store.kill(), router.restart("--data", copy)
     eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness without the store")
+
+
+def test_a_cluster_that_is_moved_without_its_stores_blocks_serves_once_that_store_runs(nodes):
+    router, _, store = start(nodes)
+    store.stop(), router.stop(), shutil.rmtree(store.data)
+    router.start("--data", shutil.copytree(nodes.folder / router.name, nodes.folder / "copy"))
+    stranger = nodes.store()
+    assert router.says(store.name, "may have missed a command") and serves_nobody(router)
+    stranger.kill(), store.start()
+    eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness")
+    assert awaits(purge(router, "other"), store.name)
 
 
 @pytest.mark.parametrize(

@@ -79,21 +79,25 @@ impl CatchingUp {
         }
         let disks = &ledger.members.disks;
         let is_current = |it: &Witness| disks.is_current(&seat.here, it);
-        // If a whole cluster has been moved by copying, only copies can speak.
-        let trusts_folder = !self.is_copy || self.heard.iter().any(|it| it.has_ledger);
+        let witnesses = || self.heard.iter().chain([&self.own]);
+        let members = || disks.listed().filter(|it| seat.here.has(it));
+        let runs = |member: &Member| {
+            witnesses().any(|it| it.role == member.role && it.disk.node == member.node)
+        };
+        // If a whole cluster has been moved, only copies can speak, or nodes with empty folders.
+        let trusts_folder =
+            !self.is_copy || self.heard.iter().any(|it| it.has_ledger) || members().all(runs);
         if self.heard.iter().any(is_current)
             || trusts_folder && is_current(&self.own) && now - self.began >= PATIENCE
         {
             return None;
         }
         // A router's former disk will not speak, and has nothing that its workers lack.
-        let has_spoken = |member: &Member| {
-            self.heard.iter().chain([&self.own]).any(|it| match member.role {
-                DiskRole::Router => it.role == member.role && it.disk.node == member.node,
-                DiskRole::Store => member.disk().as_ref() == Some(&it.disk),
-            })
+        let has_spoken = |member: &Member| match member.role {
+            DiskRole::Router => runs(member),
+            DiskRole::Store => witnesses().any(|it| member.disk().as_ref() == Some(&it.disk)),
         };
-        let silent = disks.listed().filter(|it| seat.here.has(it) && !has_spoken(it));
+        let silent = members().filter(|it| !has_spoken(it));
         let silent = Vec::from_iter(silent.map(|it| disks.label(it)));
         (!silent.is_empty()).then_some(Awaited::AnyOf(silent))
     }
