@@ -30,3 +30,15 @@ In ten, one or two unstreamed answers took 10.02 to 11.21 s. In five, only 89.5 
 
 An independent reader (a model) found the checks as strict as before, with three exceptions. The woken router's and the race's are pinned exactly, but at the eased values. The preemption test waits for five readings of the gauges.
 And `test_a_request_that_returns_to_an_engine_saves_only_what_was_cached_before` still has the timing that 28c8b4b9 gave it.
+
+## A second reading for 0.3.0
+
+An independent reader (a model) found the changed tests as strict as before. One test that nobody had changed had become weaker.
+
+| Change | Verdict |
+|---|---|
+| 846707b5 replaced the tests of Codex's exemptions | As strict. Every case that was let through must now be refused, and the three that use a router fail on the earlier binary. The search without a sandbox now has its message checked too |
+| 44522b86 and 61cc48fc changed how three tests copy or move a router's folder | As strict, with no assertion changed. Each needs a router that serves without its store, which a plain copy or a rename still gives |
+| 44522b86 left `test_a_router_on_a_backup_of_its_folder_hears_its_store_before_it_answers` alone | Weaker. Its copy keeps times, so it no longer tested the 2 s for which a router waits on a backup that shows nothing. It now runs with both kinds of copy |
+| 5f42be19 waits a second in `test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind` | As strict. Credit is promised after just that time. The wait comes before the fault, and the failing engine must still be asked first |
+| 66a2284b, 6a4e206b, c883a2e6, fbdcf3ec, fad4b289, c9716245 and dded67bf made expected failures into plain tests | As strict. Their limits and assertions are unchanged |

@@ -155,9 +155,9 @@ def test_a_live_search_of_codexs_is_refused_with_or_without_a_sandbox(nodes):
     search = {"type": "web_search", "external_web_access": True}
     tools = [{"type": "function", "name": "run"}, search]
     body = {"path": "/v1/responses", "input": "Go.", "tools": tools}
-    for answer in (turn("read-only"), ask(router, **body, headers={"originator": "codex_cli_rs"})):
+    bare = ask(router, **body, headers={"originator": "codex_cli_rs"})
+    for answer in (turn("read-only"), turn("danger-full-access"), bare):
         assert answer.status == 400 and "web_search = " in answer.body
-    assert turn("danger-full-access").status == 400
 
 
 def test_the_search_that_codex_offers_unasked_is_not_left_out_in_silence(nodes):
