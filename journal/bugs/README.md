@@ -963,6 +963,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [On the product's own advice, one model got another's token ids](advice_gives_other_model_wrong_tokens.md)
 - [A call's id came back to the model malformed](cleaned_call_id_reaches_model.md)
 - [The line of a cut stream held the client's name for its session](cut_line_holds_session_name.md)
+- [A late router listed a forgotten disk again](forgotten_disk_is_listed_again.md)
+- [A request counts in two cells (open)](tries_in_two_cells_count_twice.md)
+- [A cut that resets connections ends streams (open)](resetting_cut_ends_streams.md)
 - [A GPU was taken for a CPU](gpu_taken_for_cpu.md)
 - [A harmless flag of SGLang barred every tenant but one](harmless_sglang_flag_bars_tenants.md)
 - [A clone of a whole disk confirms for an original that has not started since](idle_original_is_confirmed_for.md)

@@ -210,6 +210,6 @@ impl Directory {
         let mut members = self.members.lock();
         members.ledger_messages += 1;
         // An engine that it lists must get its cell even if its bridge is lost now.
-        self.enrol(&members);
+        self.enrol(&mut members);
     }
 }

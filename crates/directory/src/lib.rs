@@ -316,7 +316,7 @@ impl Directory {
             tokio::time::sleep(CHORE_INTERVAL).await;
             let (mut members, now) = (self.members.lock(), clock::now());
             let is_linking = now - started < LONGEST_LINKING && members.is_linking(now);
-            self.enrol(&members);
+            self.enrol(&mut members);
             // In this order, workers have been told of a store by the time that it is ready.
             members.tell(is_linking, now);
             self.vet(&mut members, &*watcher, now);

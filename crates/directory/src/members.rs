@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quillpath_core::Time;
-use quillpath_core::ledger::{Applicant, Disk, Fingerprint, Ledger, Outline, Seal, Vetting};
+use quillpath_core::ledger::{Applicant, Disk, Disks, Fingerprint, Ledger, Outline, Seal, Vetting};
 use quillpath_core::stamp::Pedigree;
 use quillpath_core::wire::Slot;
 use quillpath_core::wire::{
@@ -45,6 +45,8 @@ pub struct Node {
     /// What a store says of its folder, and the disk that this has been taken for.
     pub folder: Option<Pedigree>,
     pub disk: Option<Disk>,
+    /// The last strike of that disk, and when this router first saw it.
+    pub strike: Option<(u64, Time)>,
     pub sender: Sender<FromRouter>,
     /// The editions of the ledger that it has been sent, and has not yet confirmed.
     pub unconfirmed: VecDeque<u64>,
@@ -283,6 +285,24 @@ impl Members {
 
     pub fn stores(&self) -> Vec<Member> {
         self.stores.keys().cloned().collect()
+    }
+
+    /// The stores whose disks must be listed. A link can outlast its store, and so can what waits
+    /// on it. So a strike stands until the store answers a probe that was sent after it was seen.
+    pub fn unlisted_stores(&mut self, disks: &Disks, leases: &Leases, now: Time) -> Vec<&Node> {
+        let mut due = Vec::new();
+        for &slot in self.stores.values() {
+            let Some(Node { disk: Some(disk), strike, .. }) = self.nodes.get_mut(&slot) else {
+                continue;
+            };
+            let known = *strike;
+            *strike = (disks.struck_at(disk))
+                .map(|edition| known.filter(|it| it.0 == edition).unwrap_or((edition, now)));
+            if !disks.lists(disk) && strike.is_none_or(|it| leases.has_answered_since(slot, it.1)) {
+                due.push(slot);
+            }
+        }
+        due.iter().map(|slot| &self.nodes[slot]).collect()
     }
 
     pub fn store(&self, member: &Member) -> Option<&Node> {

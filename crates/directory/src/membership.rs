@@ -14,6 +14,7 @@ use super::Directory;
 use super::members::{Members, Node};
 use super::names::CONFIRMATION_TIME;
 use super::purging::{Purging, confirmations_of};
+use quillpath_node::clock;
 use quillpath_node::ledger::unix_time;
 use quillpath_node::link::Network;
 
@@ -51,8 +52,8 @@ impl Directory {
         }
     }
 
-    /// Lists this router and its stores again if they have been struck off.
-    pub(super) fn enrol(&self, members: &Members) {
+    /// Lists this router and its live stores again if they have been struck off.
+    pub(super) fn enrol(&self, members: &mut Members) {
         let Some(Seat { here, disk, .. }) = self.seat() else { return };
         let ledger = self.ledger.get();
         if !(ledger.members.disks.lists(&disk) || members.is_signing_off) {
@@ -64,10 +65,8 @@ impl Directory {
                 self.ledger.change(|it| it.members.place_keeper(engine, &here.cell));
             }
         }
-        for store in members.stores().iter().filter_map(|it| members.store(it)) {
-            if store.disk.as_ref().is_some_and(|it| !ledger.members.disks.lists(it)) {
-                self.enrol_store(store, false);
-            }
+        for store in members.unlisted_stores(&ledger.members.disks, &self.leases, clock::now()) {
+            self.enrol_store(store, false);
         }
     }
 

@@ -162,6 +162,7 @@ impl Reception {
             let (sender, gone) = (sender.clone(), Default::default());
             let node = Node {
                 disk: folder.as_ref().map(|it| theirs.members.disks.recognise(&member.name, it)),
+                strike: None,
                 folder,
                 member,
                 role,
@@ -309,7 +310,7 @@ impl Reception {
                         (self.berths.take(&node), (node.incarnation, node.role.clone()));
                     let slot = kept.as_ref().map(|it| it.slot);
                     let slot = members.insert(node, outline, is_needed, slot, clock::now())?;
-                    directory.enrol(&members);
+                    directory.enrol(&mut members);
                     return Ok(kept.unwrap_or_else(|| Berth::new(directory.clone(), slot, owner)));
                 };
                 // Two live nodes of one name would otherwise replace each other without end. One that

@@ -43,7 +43,7 @@ enum Home {
 }
 
 /// Each listing and strike counts the `edition` up, so no clock is asked, and a strike ends only the
-/// listings that it knew of. Whatever runs is listed again as soon as it is seen to be struck off.
+/// listings that it knew of. Whatever still runs after it is struck off is listed again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Member {
     edition: u64,
@@ -180,6 +180,11 @@ impl Disks {
 
     fn listed_at(&self, disk: &Disk) -> Option<u64> {
         self.0.get(&*disk.to_string()).filter(|it| it.is_listed).map(|it| it.edition)
+    }
+
+    /// The edition of the strike that keeps it off the list.
+    pub fn struck_at(&self, disk: &Disk) -> Option<u64> {
+        self.0.get(&*disk.to_string()).filter(|it| !it.is_listed).map(|it| it.edition)
     }
 
     /// Whether that node has every confirmed command: it serves, or its disk has been listed ever

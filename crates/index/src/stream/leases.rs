@@ -63,6 +63,11 @@ impl Leases {
         self.is_responsive(slot, now + (LEASE - 2 * super::PROBE_INTERVAL))
     }
 
+    /// Whether it has answered a message that was sent after `time`.
+    pub fn has_answered_since(&self, slot: Slot, time: Time) -> bool {
+        self.is_responsive(slot, time + LEASE)
+    }
+
     /// How all nodes stand. Call it several times a second, since it notices only the lapses that it sees.
     pub fn sight(&self, now: Time) -> Sight {
         let lease = |slot| {
