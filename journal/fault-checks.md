@@ -394,7 +394,7 @@ The congested runs had 1 breach at 1.5 times and 7 at 1.25 times at 3a6002e, and
 These are single runs, so it is not known whether the fixes made that worse.
 
 `--only fleet` had no breach at 3a6002e, and two at 656a442. One is [a missed hit](bugs/hit_lost_as_store_exits.md). The other was a prompt of 36,193 tokens that was refused after 9.3 s beside a flood of long answers, while there was room.
-That did not show in two more rounds of `hog-long-answers`, and was not traced.
+That did not show in two more rounds of `hog-long-answers`, and was [traced much later](bugs/long_prompt_exceeds_reserve.md).
 
 An outside script that compares a bridged engine's first token with a direct one's allows 1.25 times. For 900 tokens it measured 0.25 s against 0.2 s at 7e7d1f8, and 0.26 s at 656a442, which fails it. Both ran on a busy machine, and no request failed.
 
@@ -531,3 +531,27 @@ verification, leases, the tenant in keys, and the deadline. They give 38, 97, 25
 
 One `--quick --large` run reported that a router had not credited a chunk which a store had held for a second. A new store had been given that chunk, and then drained. The old store logged the end of its move 64 ms before the router's sample, and the new one finished handing back 172 ms after it. The old store's own samples were 341 ms apart, and both showed the chunk.
 So it had most likely been away, and the router was right. The check now asks no credit of a store for blocks that a draining store held within a second. That excuses 49 of the record's 12,182 samples.
+
+## Parts of the long runs, before 0.3.0
+
+These are single runs of a quick build of 5850f79a. Two at a time shared eight cores of a busy machine. No answer was wrong or late, no credit was stale, and no block was lost. [The cells' runs](bugs/cell_fault_runs.md#looking-for-the-missing-copy) have their own page.
+
+| Flags | Steps | Requests | `client_lag_s` | Breaches |
+|---|---|--:|--:|---|
+| None | The floods, and the steps that count stored blocks | 67,253 | 0.06 | Four [long prompts did not fit the reserve](bugs/long_prompt_exceeds_reserve.md) |
+| `--tls --skew --large` | `relay,fleet,light` | 295,834 | 0.17 | 1.16 jobs a request in `slow-fleet`. One [refusal beside five floods](bugs/cold_prompt_beside_several_floods.md) |
+| The same | `blackout,slow-fleet`, twice | 37,440 | 0.39 | None, but judged with the subtraction below |
+| The same | `overload,blackout,slow-fleet` | 54,948 | 3.31 | 1.14 jobs a request. The overload failed too, with the clients 3 s behind |
+| `--bridged` | `fleet,light`, and 13 faults of single nodes | 181,031 | 0.37 | Four refusals with room, and [93.9% answered after the overload](bugs/refusals_through_bridges.md), against 95% |
+| `--quick --large --routers 9 --load 0.5` | All | 16,094 | 0.08 | None |
+| `--large` | `slow-fleet`, and the eight that only `--only` makes | 92,115 | 0.18 | None |
+
+**Through bridges,** one refusal came beside five floods, and one was a prompt of 36,661 tokens while a bridge was starved. The other two were prompts of 45,000 tokens in the first of the four rounds of `freeze-half`.
+They came from two routers, and the five prompts of that round were on only four workers. Those two may have shared a worker, before or after the freeze, and there is no time for that. The record does not show it.
+
+**Jobs in a slow fleet.** The check divides the jobs of 12 s by the requests that came in that time. But the step follows `blackout`, and about 2,000 older requests were still unanswered as it began, so their jobs count too.
+In the two failures, routers counted 29 and 193 lost attempts, for about 2,250 requests. So retries explain little of the excess. With no fault before it, the step takes 0.93.
+
+We tried subtracting the jobs that must have been older requests': those that were answered in the 12 s, less all jobs that workers held at the start. That took off 131 jobs in one run, and none in the next, which still failed.
+The rest may be jobs of older requests that were later refused, but workers do not say whose jobs they took. So the subtraction was dropped, and the check is unchanged.
+Letting the fleet drain first would measure the right thing. It would also end the only test of workers that wake into slowness.

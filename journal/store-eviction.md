@@ -40,7 +40,8 @@ So this rule is insurance against floods, and no gain on ordinary traffic: a con
 
 The half was at first of the whole store. But other tenants' shares cannot be evicted, so once those filled half of it with blocks used once, a tenant's new blocks only evicted each other, while its stale reused ones stayed for good. In a unit test it now keeps 60 of 200 new chunks, which is half of its room.
 The half is now of the tenants that are over their shares. The long fault check led us here: after its floods, stores kept 134,000 of 880,000 new blocks, where a later step needs 220,000 to begin. They keep 652,000 when fresh, and 412,000 after one flood of five tenants.
-That this rule was the cause is inferred from those figures. With eleven tenants the rules promise the check's four only 145,000 even now, so that step may still find too few.
+With the fix, two runs that made all of the floods first kept 264,000 and 269,000, so the step is unchanged. We had feared that eleven tenants' shares would leave the check's four only 145,000.
+But five of the floods last 12 s, in which they can compute 225,000 blocks together, and one tenant is purged before the step. That leaves the four about 495,000 blocks, and half of those are for new ones.
 
 ## Size
 

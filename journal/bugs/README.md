@@ -515,6 +515,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A long hot prompt never spread](hot_prompt_stays_on_one_worker.md)
 - [A tenant's only request is refused as a flood of long prompts begins](lone_request_refused_beside_long_flood.md)
 - [The first long answers that fill a vLLM leave no seat for a quiet tenant](long_answers_refuse_quiet.md)
+- [A quiet tenant's long prompt does not fit a small worker's reserve (open)](long_prompt_exceeds_reserve.md)
 - [A long prompt can starve for memory even at one router](long_prompt_starved_at_one_router.md)
 - [Newer small requests kept passing one that waited for memory](long_prompt_starved_of_memory.md)
 - [Requests with several answers took the seats that were kept for quiet tenants](many_answers_take_reserve.md)

@@ -42,3 +42,20 @@ It used a development build on nine cores. No answer was wrong or late, and noth
 
 On three shared cores, with 27,546 requests, nothing was refused with room. One prompt had no copy in another cell after 5 s, and was therefore cold once its cell was killed. That was not traced.
 A router orders each copy once, 0.5 to 1 s after the turn, and nothing repeats an order that came too early or was dropped.
+
+## Looking for the missing copy
+
+At 5850f79a we planted one or two prompts a second beside the check's traffic, and timed each one's copy.
+
+- **With no fault,** all 599 had a whole copy in another cell within 1.2 s.
+- **The step before `kill-cell` pauses a store,** so we guessed at a link that was slow to return. In 22 such pauses, each miss came during a pause, or so soon before the next that it hid the answer.
+- **A copy that a fault interrupts is lost,** as the manual says. But the check plants its prompt only 3 s after all is well.
+
+So it did not repeat, and no fix was made. Two causes still fit. The sixth run came before [the fix to eviction](../store-eviction.md#used-once), and a tenant's new blocks could then evict each other.
+Or, on three shared cores, the worker saved the blocks after the router's only order. Here that saving took up to 0.4 s, and the order comes after 0.5 s at the earliest.
+
+Two whole runs of that build had every copy, and one breach each of another kind:
+
+- **A refusal with room,** again in the cell that `purge-while-cut` cuts off. It was a stream of 36,838 tokens, sent 0.4 s into the cut. The cell's three workers computed five other such contexts meanwhile.
+- **Late credit,** in the run with the extra prompts. Both routers left a store out of one look, between two looks at the store that were 0.49 s apart. That record has eight cases in which a store was seen to lack a chunk, and had it again at the next look.
+  So stores do evict and regain chunks that fast, and the routers were most likely right. The check now also asks a store as soon as a router ceases to credit it (49f44ac1). It excuses nothing more.
