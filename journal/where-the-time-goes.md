@@ -338,3 +338,5 @@ bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/
 
 **The question.** Do a third fewer packets, and passing load on to all routers, let the last run's fleet sustain 40,000 a second? One machine cannot say, since it has no tunnels and cannot carry a tenth of the rate.
 We keep that fleet's numbers of machines, and use the static, profile-guided build that is released.
+
+**The second question,** after a first run that missed. With the preference for own workers mended, more machines and no weights, is the rate sustained, and which higher one is?

@@ -365,7 +365,8 @@ impl Choice<'_> {
             };
             it.score += pool.endpoints.read(it.slot, penalty).unwrap_or(0.0);
             if self.is_preferred(it) {
-                it.score -= OWN_WORKER_S;
+                // This copy saves more packets than it takes, so queues are no reason against it.
+                it.score -= OWN_WORKER_S + network.copy_penalty_s(it.tokens.peer + it.tokens.store);
             }
         }
         let best = |is_suspect| {

@@ -2,7 +2,7 @@
 
 use quillpath_core::wire::{Event, ExtentId};
 
-use super::request::{Rig, Router, full};
+use super::request::{Rig, Router, at_pace, full};
 use super::waits::streaming_among;
 use super::*;
 
@@ -32,6 +32,16 @@ fn chosen(mut rig: Rig) -> Slot {
 fn a_stream_copies_a_usual_prompt_to_an_own_worker_and_leaves_a_very_long_one_where_it_is() {
     assert_eq!(chosen(held_elsewhere(streaming_among(FLEET), 30_000)), OWN);
     assert_eq!(chosen(held_elsewhere(streaming_among(FLEET), 60_000)), HOLDER);
+}
+
+#[test]
+fn a_stream_moves_to_an_own_worker_though_the_network_queues() {
+    let rig = held_elsewhere(streaming_among(FLEET), 30_000);
+    for slot in rig.router.workers.clone() {
+        let load = Load { fetch_delay: 0.1, ..at_pace(1.0) };
+        rig.router.pool.report(rig.router.now, Slot(slot), load);
+    }
+    assert_eq!(chosen(rig), OWN);
 }
 
 #[test]
