@@ -43,6 +43,26 @@ A relayed echo proves what the worker holds, and not that this router can reach 
 
 The last replaced the first, so orders carry no bookkeeping. If the kernel tells nothing, the deadline passes and the router probes directly. Those keep-alives are now half of an idle fleet's packets.
 
+### A cut in one direction
+
+The age of the last packet was the wrong proof. An independent test (by a model) lost only the router's packets, and credit lasted up to 12 s.
+Every 10 s about 60 workers tell each router which routers they reach. That message renewed the proof, though it shows nothing of the other direction.
+
+| What counts as proof | Outcome |
+|---|---|
+| An acknowledgement that is newer than the last data | Not built. As we understand Linux, a worker's repeats of its last packet move `tcpi_last_ack_recv` and not `tcpi_last_data_recv`, so they would pass for answers |
+| **An acknowledgement since `tcpi_data_segs_in` last moved, or the router's last write once all is acknowledged** | That count includes repeats. The second proof serves a relay's own links, which always carry data |
+
+The router reads the count at its first tick after any message, so that the next keep-alive's answer counts. A worker that speaks unasked on a silent link now costs one direct probe.
+
+| Packets a second, by `bench/run links` on two cores of a busy machine | Before | After |
+|---|--:|--:|
+| 60 workers and 12 routers, idle | 4,958, 4,940 | 5,054, 5,013 |
+| The same, at 37 chats a second | 15,304 | 15,474, 15,562 |
+| 300 workers and 6 routers, idle | 3,864, 3,864 | 3,893, 3,884 |
+
+Another loaded run of the old code was lost to a full disk. The idle cost follows those 60 workers times the routers, and not the pairs. So we expect about 300 packets a second more with 2,400 workers and 35 routers, but did not measure that, or any bridges.
+
 ## A wrong guess: falling back needs no limit
 
 The trial let an eighth of the fleet go direct in each 0.75 s, and recovered from a stall worse than direct links did. So I left the limit out. At full size the closed-loop warm-up then never ended: routers credited 150 to 1,000 of 2,404 nodes for good.

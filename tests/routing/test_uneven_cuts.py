@@ -26,9 +26,8 @@ def holds(play):
     return status == 0
 
 
-@known_bug("one_way_cut_keeps_relayed_credit")
 def test_relayed_workers_lose_their_credit_at_a_router_whose_packets_they_do_not_get():
-    promise(holds(credit_ends))
+    assert holds(credit_ends)
 
 
 @known_bug("resetting_cut_ends_streams")

@@ -65,7 +65,7 @@ impl Session<'_> {
         let (members, slot) = (&self.directory.members, self.slot);
         let mut probes = interval_at(first_probe, PROBE_INTERVAL);
         probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let (mut prober, mut passed) = (Prober::default(), Time::ZERO);
+        let (mut prober, mut passed, mut has_spoken) = (Prober::default(), Time::ZERO, false);
         let (mut losses, mut is_resting) = (self.directory.trunks.losses.subscribe(), false);
         loop {
             let message = tokio::select! {
@@ -76,8 +76,9 @@ impl Session<'_> {
                 }
                 _ = probes.tick() => {
                     let now = clock::now();
-                    if self.courier.is_some() && now - passed >= PULSE {
-                        passed = passed.max(now - receiver.silence(PULSE));
+                    let is_due = std::mem::take(&mut has_spoken) || now - passed >= PULSE;
+                    if self.courier.is_some() && is_due {
+                        passed = passed.max(receiver.reached(PULSE).unwrap_or_default());
                     }
                     let step = self.step(OwnLink { slot, passed, missed: prober.missed() }, now);
                     is_resting = matches!(step, Step::Rest(_));
@@ -100,6 +101,7 @@ impl Session<'_> {
                 }
                 message = receiver.recv() => message,
             };
+            has_spoken = true;
             if prober.heard() {
                 members.lock().set_answering(slot, true);
             }

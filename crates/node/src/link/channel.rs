@@ -566,6 +566,12 @@ impl<T: DeserializeOwned> Receiver<T> {
         if self.peer.is_proxied { Duration::MAX } else { self.pulse.silence(period) }
     }
 
+    /// When the other host is last known to have got a packet from this one. The kernel asks it as
+    /// for [`silence`](Self::silence). An answer counts only if there was a call since the last data.
+    pub fn reached(&mut self, period: Duration) -> Option<Time> {
+        if self.peer.is_proxied { None } else { self.pulse.reached(period) }
+    }
+
     /// Whether the other host has left bytes unacknowledged for so long that TCP sends them again.
     pub fn is_resending(&self) -> bool {
         self.pulse.is_resending()
