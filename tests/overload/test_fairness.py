@@ -50,7 +50,6 @@ def test_a_quiet_tenant_gets_the_reserve_whichever_router_filled_the_rest(nodes,
     promise(answer.status == 200, answer.body)
 
 
-@known_bug("long_prompt_exceeds_reserve")
 def test_a_quiet_tenants_long_prompt_fits_beside_long_answers_on_a_small_worker(nodes, pool):
     """The reserve is 1,538 blocks, and the prompt needs 2,250."""
     nodes.list_tenants("heavy", "quiet")

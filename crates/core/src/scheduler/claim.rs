@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Occupancy, Priority, RESERVE};
+use super::{Occupancy, Priority};
 use crate::Time;
 use crate::wire::Rank;
 
@@ -40,7 +40,7 @@ impl Claim {
     /// Whether `other` comes after it, and would leave it no room in this memory.
     pub fn is_hindered_by(&self, other: &Self, memory: &Occupancy) -> bool {
         let wanted = memory.used.saturating_add(self.blocks).saturating_add(other.blocks);
-        self.precedes(other) && wanted > memory.limit - memory.limit / RESERVE
+        self.precedes(other) && wanted > memory.limit - memory.reserved_blocks()
     }
 }
 

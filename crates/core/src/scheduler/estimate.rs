@@ -84,7 +84,7 @@ impl Load {
     /// Whether there is memory for a job that also pins so many of the blocks that are held.
     pub fn has_memory(&self, demand: &Demand, held: u64) -> bool {
         let Standing { priority, is_heavy, .. } = demand.standing;
-        self.memory.has_room(priority, is_heavy, demand.blocks() + held)
+        self.memory.has_memory(priority, is_heavy, demand.blocks() + held)
     }
 
     /// Counts a job that the worker has not reported yet.
