@@ -191,6 +191,8 @@ These are in order of time. Those from `admission` on describe today's design.
 | [peers](peers.md) | How do other routers get a fair chance? By tuning them. Nearly every mistake had flattered us |
 | [scale](scale.md) | What broke on the way to 40,000 requests a second? Routers' front doors, and not routing |
 | [full-size-streams](full-size-streams.md) | Do editors' streamed chats hold at full size? The plan, and the one command for each host that runs it |
+| [proof-of-0.3.0](proof-of-0.3.0.md) | Does a new record under faults agree for 0.3.0? It found no leak and no wrong answer, but stale credit behind a one-way cut |
+| [earlier-cases](earlier-cases.md) | Do the cases of earlier independent tests still hold, and which did a ruling make obsolete? |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, where does the time of each phase, request and machine go, beside the limit? |
 | [passing-load](passing-load.md) | How does a router that is short of CPU get its balancer to send it less? |
 | [generator-cost](generator-cost.md) | What does a streamed chat cost the generator, and why not less? |

@@ -70,6 +70,19 @@ We left out short and resumed streams after these runs, which had none. Otherwis
 40 ms after that store had handed blocks to another that was draining. The chunk may have left and come back between two samples of the store, but we did not prove that.
 A third run, with the flag, held too. It copied no more than the others, so it says little about the preference.
 
+## On a network that queues
+
+At full size the flag first saved next to nothing: [52 packets a chat](where-the-time-goes.md#why-a-missed), against 57 without it. Neither the simulator nor loopback has queues, and tunnels do.
+A copy is charged the network's delay beyond 30 ms once for every 2,048 tokens. A copy of 30,000 tokens already uses 0.48 s of the bonus of 0.6, so a delay of 38 ms cancels the rest. And that delay is a mean over workers' reports, which one starved machine can raise for all.
+So the preference gave way just where packets were scarce, which made them scarcer. We inferred this from the code, and a unit test with a delay of 0.1 s then showed it.
+
+| Option | Verdict |
+|---|---|
+| A larger bonus | Not built. It would also move agents' long contexts, and a longer delay would cancel it too |
+| **That charge is waived for own workers** (9741befd) | Chosen. The next run had 36 to 41 packets a chat, and a median round trip of 4 ms in place of 18. It copied two to three times as much |
+
+A router whose window is limited still drops the preference, which is the guard against copies filling a narrow network.
+
 ## What is left
 
 - **Routers' links still take 25 packets a chat.** We did not split them further. By arithmetic up to 11 are trunks, whose cost is fixed and would be under 3 at full size.
@@ -77,4 +90,4 @@ A third run, with the flag, held too. It copied no more than the others, so it s
 - **Dials.** A worker keeps its links to all stores, and to 16 peers. So in a large fleet nearly every copy dials, and above dials follow copies. But the full-size run copied 230 tokens a chat, which in proportion explains only 900 of its 2,600 to 4,000 dials a second. We did not find the rest. At a guess of 12 packets each, all of them are about one packet a chat, so we changed nothing.
 - **Tokens through the relay** would need neither affinity nor copies: a worker sends all batches to its relay, whose trunks pass them on. By arithmetic that is under 4 packets a chat. We did not build it, since a slow relay would then delay other routers' streams.
 
-**Not run:** the full size, real or simulated; the full profile, whose copies are far larger; and routers that follow weights, where each conversation that is passed on is copied once more.
+**Not run:** the full profile, whose copies are far larger, and narrow links with the flag.

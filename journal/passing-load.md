@@ -52,6 +52,6 @@ For 20 s of those, one router shares its core with two busy neighbours. No reque
 
 **A router that is stalled** can say nothing. So `load --balance` also passes over one that has answered none of 16 requests in 150 ms, as a balancer's check for outliers would. A time alone would blame a router for one cold prompt. Only a unit test shows this apart from weights.
 
-**At full size** weights [ended nearly all refusals](where-the-time-goes.md#7e2be591-weights-end-the-refusals-and-the-tunnels-bound-the-rest), but generators on the starved machines could not send what they passed on.
+**At full size** weights [ended nearly all refusals](where-the-time-goes.md#7e2be591-weights-end-the-refusals-and-the-tunnels-bound-the-rest), but generators on the starved machines could not send what they passed on. Those runs had no balancer on a machine of its own, and [the rate was sustained](where-the-time-goes.md#why-a-missed) only once generators ignored the weights.
 
 A router's weight stays whole if half of the others are as late as it is.

@@ -3,6 +3,8 @@
 The main job is 40,000 streamed chats a second on 2,400 workers. [`bench/run full-size`](../docs/benchmarks/scale.md#running-it) runs it, and measures all that is below.
 Chats are `long-answers`: about 30,000 tokens in, and 200 out at 50 a second, from light workers at speed 1. Every answer is checked.
 
+The runs are in order. [The last ones](#030-sustained-on-the-second-run) are of this release.
+
 ## a2ddcd25: 20,000 a second held once, and 30,000 collapsed
 
 We tried three times on one set of machines, with a release build. **40,000 was never reached,** since a step that leaves so much unanswered ends the run. No answer was wrong.
@@ -308,35 +310,80 @@ A machine that uses every core is stopped for up to 10 ms at a time, as if it ha
 At 4,500 a second we also killed one of the four routers. No stream failed, and the limits on waits held again after 3 s. The run before had refused two resumed streams, and we found three places that could. Both a router's lines for its CPU and its door ranked one as a turn, which an overload may shed. And a congested router turned it away unread.
 Such a stream now waits until its deadline. Only the client vouches for a resumption, so it still ranks within its tenant's share.
 
-### The next run, in 200 core-hours
+## 0.3.0: sustained, on the second run
 
-Keep the second fleet's layout, so that only the spread and [routers' own workers](own-workers.md) differ: 76 machines of 8 cores and 8 of 4, or 640 cores. The budget then lasts 1,125 s. On every host, with a release build:
+These runs used the static, profile-guided build, `--sticky-conversations`, and generators beside the routers that spoke HTTP/2 with affinity by conversation. All machines had 8 cores, and eight held the 16 stores. Fast tiers were full, and no cores were kept awake.
 
-```sh
-bench/run full-size --hosts "$HOSTS" --me "$ME" --secret "$SECRET" --amend /tmp/amend \
-  --routers 35 --worker-hosts 41 --store-hosts 8 --survey-s 3 --warm-up-speed 3.5 \
-  --load='--http2 --affinity --balance' --up=--router-arg=--sticky-conversations --limit-s 1100 \
-  --steps 40000/180,40000/36/freeze+router+store,40000/180,40000/180
-```
+| Run | The question, which we wrote down first | Routers, workers' machines | Left out, for time lost in the survey | Weights | Core-hours |
+|---|---|---|---|---|--:|
+| A, of 5850f79a | Do fewer packets, and passing load on to all routers, let the last run's fleet sustain the rate? | 35, 41 | 1 of 85, at 14% | Followed | 198 |
+| B, of 49c7edb9 with the change of 9741befd | With the preference for own workers mended, more machines and no weights, is it sustained, and which higher rate is? | 44, 44 | 2 of 98, at 21 and 44% | Ignored | 284 |
 
-| Part, timed as in this run | Seconds |
-|---|--:|
-| Starting the machines, copying, and starting the fleet | 110 |
-| Warm-up | 140 to 200 |
-| Three long steps | 590 |
-| The faults, and the killed nodes' return | 65 |
-| Checking, merging and fetching | 65 |
-| All | 970 to 1,030 |
+One machine cannot answer these, since it has no tunnels and cannot carry a tenth of the rate. All 59 million answers were checked, and none was wrong. Each step is here, in the order in which it ran.
 
-- The slack is about one bad step's unanswered requests, which took 100 s to send again. So the faults come second. To end after step N, write `last=N` to the first host's `/tmp/amend` before that step ends.
-- Add no steps. Every generator makes all of them first, and a slow one took 8 s for each million requests.
-- Keep no cores awake, and do not start again to be rid of a starved machine. Another takes its place.
-- Expect tokens' ages to be close. The sound generators had 0.2 to 0.3% old tokens, and each starved one added up to 0.4%.
-- Expect 35 to 40 packets a chat, and about 1,000 tokens copied from peers. Several thousand would mean that conversations are not staying with their routers.
+| Run and step | Refused (0.1%) | Failed (0) | Extra wait p90 (0.5 s), p99 (3 s) | Token's age p99 (0.25 s) | Routers', workers' cores | Cores withheld | Packets a chat | Largest router, GB |
+|---|--:|--:|---|--:|---|--:|--:|--:|
+| A: 40,000 for 180 s | **0.49%** | **18,422** | 0.24, **9.6** | 0.23 | 68, 82 | 54 | 52 | 4.1 |
+| A: with faults, 36 s | 0 | 0 | 0.19, 0.65 | 0.18 | 68, 89 | 53 | 49 | 4.2 |
+| A: 180 s | 0.056% | **3,045** | 0.24, 2.1 | 0.18 | 69, 84 | 53 | 55 | 4.6 |
+| A: 180 s | **0.27%** | **27,526** | 0.19, **5.9** | 0.17 | 67, 82 | 43 | 50 | 4.8 |
+| B: 40,000 for 180 s, **sustained** | 0.054% | 0 | 0.20, 1.0 | 0.13 | 63, 75 | 89 | 41 | 3.4 |
+| B: again, **sustained** | 0 | 0 | 0.12, 0.56 | 0.12 | 61, 71 | 92 | 36 | 3.7 |
+| B: again, **sustained** | 0.055% | 0 | 0.16, 0.75 | 0.15 | 63, 73 | 115 | 36 | 4.3 |
+| B: with faults, 36 s | 0.014% | 0 | 0.20, 0.96 | 0.19 | 66, 86 | 102 | 40 | 4.1 |
+| B: 50,000 for 60 s, **sustained** | 1 request | 0 | 0.28, 1.9 | 0.18 | 76, 98 | 106 | 41 | 4.6 |
+| B: 60,000 for 60 s | **0.58%** | 0 | 0.46, **3.2** | 0.22 | 89, 115 | 105 | 42 | 5.0 |
+| B: 70,000 for 60 s | **7.8%** | 0 | **3.8**, **refused** | **0.35** | 106, 129 | 104 | 48 | 5.4 |
 
-## 0.3.0
+**The faults** came together, 12 s in: 8% of the workers froze, and a router and a store were killed. No stream failed in either run. In A the limits held again after **1 s.**
+So they did in B, but 18 to 21 s after the faults one router, whose host withheld 2.9 cores, refused 208 requests. By the rule that every later second must hold, B's recovery took **22 s,** against a target of 5.
 
-**The question.** Do a third fewer packets, and passing load on to all routers, let the last run's fleet sustain 40,000 a second? One machine cannot say, since it has no tunnels and cannot carry a tenth of the rate.
-We keep that fleet's numbers of machines, and use the static, profile-guided build that is released.
+### Why A missed
 
-**The second question,** after a first run that missed. With the preference for own workers mended, more machines and no weights, is the rate sustained, and which higher one is?
+All but three of its failures were clients that gave up after 20 s of silence. Two to six routers refused in each long step.
+
+- **The preference hardly worked.** We had expected 35 to 40 packets a chat, and got 52. On one workers' machine each worker had streams on about 20 routers' links, from which we infer that two fifths were not at their own router's workers. [The price of a copy](own-workers.md#on-a-network-that-queues) had outweighed the bonus.
+- **Following weights did harm here.** A router asks for less once it is twice as late as the others, long before it would refuse. One lost only 0.8 cores and had 2.5 idle, yet its generator passed on a fifth of its chats. Their bodies jammed the tunnel that the router's own links use, and 7,210 timed out.
+  Spreading them over all routers did not cure that, so our guess of a limit for each pair of machines was wrong or not the whole cause. This is a fault of putting the balancer on the router's machine. [Behind a real one](passing-load.md) weights help.
+
+**B changed three things at once,** so it does not show what each gains alone. Packets for each chat depend little on the other two, so we credit their fall to the preference. The end of the timeouts we credit to ignoring weights, and the few refusals to nine more routers. B's hosts withheld about twice as much as A's.
+
+### Phases of B
+
+| Phase | Half had finished | 90% | All | The limit, counted as above | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start | 6.6 s | 12.2 s | 12.8 s | About 1 s | Routers waited for the last nodes |
+| Warm-up, at 3.5 times the speed | 116 s | 142 s | 179 s | 81 s | Generators were still making 34 million requests. The last one's host withheld 2.8 cores |
+| 40,000 for 180 s, three times | 186 s | 186 s | 186 to 187 s | 186 s | No tail |
+| 50,000 for 60 s | 67.6 s | 68.8 s | 70.0 s | 66 s | Not traced. Three workers' machines were starved, with round trips of 1.4 to 2.4 s |
+
+### One request in B's first step, in milliseconds
+
+| Stage | Median | p99 | Slowest 1% | The limit for the median |
+|---|--:|--:|--:|--:|
+| Reading and tokenising | 0.24 | 23 | 153 | 0.2 |
+| In line at the router | 0.02 | 0.14 | 68 | 0 |
+| Choosing a worker | 8.7 | 67 | 37 | 2 |
+| At the worker, until the first token | 40 | 1,662 | 2,100 | 16 |
+| The answer | 3,983 | 4,048 | 3,989 | 3,980 |
+| **First token, at the client** | **56** | 1,894 | | **18** |
+| A token's age | 52 | 129 | | 50 |
+
+Cold prompts are 0.7% of all, and their pace holds them for up to 2 s, so they should be most of the slowest. The median round trip was 4 ms, where A had 18.
+
+### Machines in that step, in cores of the mean machine
+
+| Machines of | Computing | Kernel and network | On disk | Stolen | Idle | Nodes on a core | Queued | Pressure | Packets in, a second |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| routers | 1.5 | 1.6 | 0 | 0.7 | 4.1 | 1.4 | 0.6 | 18% | 13,400 |
+| workers | 1.2 | 1.8 | 0 | 1.1 | 4.0 | 1.7 | 2.2 | 23% | 16,900 |
+| stores | 0.7 | 2.2 | 0 | 1.3 | 3.7 | 1.1 | 1.2 | 25% | 39,100 |
+
+A chat cost routers 1.6 ms against a limit of 0.55, workers 1.9 against 0.7, and generators 0.6. All else, mostly the tunnels, took 3.0 ms. Of the routers' 63 cores, clients' threads took 45.
+
+### What bounds it now
+
+- **The rate: routers whose hosts take their cores.** Every refusal at 40,000 came from one or two routers, whose hosts withheld 1.1 to 2.9 cores on average. Two steps used over half of the allowance for refusals, so a worse host would break it. At 60,000, 98% of the refusals were for routers' own CPU, while the mean router's machine had three idle cores.
+- **Routers' 62 cores, against an aim of 48.** Each further chat between 40,000 and 60,000 cost 1.3 ms. So 48 cores need cheaper reading and writing of clients' requests, and not fewer routers alone.
+- **Copies cost memory and compute.** A chat copied 1,500 to 2,000 tokens from peers, against 460 to 870 in A. Computed tokens rose from 1.03 to 1.07 times the never seen over the three long steps, and A's stayed at 1.02. We think that the copies evict more than these small stores keep, but did not check. No run was long enough to show where that settles.
+- **Stores' machines have the most packets,** since 7 to 8 a chat reach only eight machines. Gathering a worker's writes is the next thing to try.
