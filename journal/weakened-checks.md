@@ -42,3 +42,23 @@ An independent reader (a model) found the changed tests as strict as before. One
 | 44522b86 left `test_a_router_on_a_backup_of_its_folder_hears_its_store_before_it_answers` alone | Weaker. Its copy keeps times, so it no longer tested the 2 s for which a router waits on a backup that shows nothing. It now runs with both kinds of copy |
 | 5f42be19 waits a second in `test_a_request_without_a_token_goes_to_an_engine_of_the_other_kind` | As strict. Credit is promised after just that time. The wait comes before the fault, and the failing engine must still be asked first |
 | 66a2284b, 6a4e206b, c883a2e6, fbdcf3ec, fad4b289, c9716245 and dded67bf made expected failures into plain tests | As strict. Their limits and assertions are unchanged |
+
+## The last changes of 0.3.0
+
+Another independent reader (a model) found these three as strict as before.
+
+| Change | Verdict |
+|---|---|
+| 49f44ac1 samples a store as soon as a router stops crediting it | As strict. No rule or limit changed, and an added sample excuses a router only if the store lacks the blocks or does not answer |
+| eb67c4ef made the test of a one-way cut a plain test | As strict, with the same cuts and the same 5 s. It fails on an earlier binary, and passes on 2a5729a4 |
+| e85ccf54 made the test of a forgotten disk a plain test | As strict. Its cut is unchanged, and failed in 4 runs of 4 on 5f42be19. Its new case, a pause, passed all 4 there, so only the cut can be relied on to show that bug |
+
+Both versions of the sampling were also run against a scripted store and router, 60 times for each case.
+
+| Case | Breaches before | After |
+|---|--:|--:|
+| Credit is right, and the store keeps its blocks | 0 | 0 |
+| Credit is right, and the store lacks them for 0.25 s | 10 | 0 |
+| Credit is wrongly withdrawn for 0.35 s, or for good | 60 each | 60 each |
+| Credit comes 2 s late | 60 | 60 |
+| Credit is stale for 5.8 s, or for 7 s with a gap | 60 each | 60 each |

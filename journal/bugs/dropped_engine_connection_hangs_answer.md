@@ -15,3 +15,5 @@
 **Tests.** `test_a_stream_moves_if_its_connection_to_the_engine_is_dropped` now takes under 6 s with its set-up, and `test_a_stream_with_no_other_engine_does_not_wait_for_the_kernel_to_give_up` under 10.
 
 **Cost of that.** Two system calls a second for each request. On a link that loses two probes in a row, a silent answer asks a second engine, and after six it moves.
+
+**An independent test (by a model)** dropped idle connections just before their next request, whose bytes then went unacknowledged. Streams and unstreamed answers came whole, in 7.6 s with one engine and in 3.6 to 7.1 s with two. Answers whose connection lost every packet for 5 or 7 s were right too, and had one line in the log each. At both lengths the unstreamed ones asked the second engine, and the streams did not.
