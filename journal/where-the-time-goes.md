@@ -387,3 +387,7 @@ A chat cost routers 1.6 ms against a limit of 0.55, workers 1.9 against 0.7, and
 - **Routers' 62 cores, against an aim of 48.** Each further chat between 40,000 and 60,000 cost 1.3 ms. So 48 cores need cheaper reading and writing of clients' requests, and not fewer routers alone.
 - **Copies cost memory and compute.** A chat copied 1,500 to 2,000 tokens from peers, against 460 to 870 in A. Computed tokens rose from 1.03 to 1.07 times the never seen over the three long steps, and A's stayed at 1.02. We think that the copies evict more than these small stores keep, but did not check. No run was long enough to show where that settles.
 - **Stores' machines have the most packets,** since 7 to 8 a chat reach only eight machines. Gathering a worker's writes is the next thing to try.
+
+### The released binary
+
+**The question.** Does the binary that `scripts/release` packs do the same on new machines, with new requests? It has later fixes, one of which changes how every router proves its links to workers.
