@@ -391,3 +391,36 @@ A chat cost routers 1.6 ms against a limit of 0.55, workers 1.9 against 0.7, and
 ### The released binary
 
 **The question.** Does the binary that `scripts/release` packs do the same on new machines, with new requests? It has later fixes, one of which changes how every router proves its links to workers.
+
+Run C is that binary, of 2a5729a4, with B's layout and flags. It left out 2 of 98 machines, at 6 and 8%, and took 242 core-hours. All 28.2 million answers were checked, and none was wrong.
+
+| Step | Refused (0.1%) | Failed (0) | Extra wait p90 (0.5 s), p99 (3 s) | Token's age p99 (0.25 s) | Routers', workers' cores | Cores withheld | Packets a chat | Largest router, GB |
+|---|--:|--:|---|--:|---|--:|--:|--:|
+| 40,000 for 180 s, **sustained** | 0 | 0 | 0.20, 1.0 | 0.12 | 68, 84 | 77 | 43 | 3.2 |
+| Again, **sustained** | 0 | 0 | 0.12, 0.57 | 0.11 | 65, 80 | 75 | 38 | 3.7 |
+| Again, **sustained** | 0 | 0 | 0.10, 0.45 | 0.11 | 63, 77 | 74 | 37 | 3.9 |
+| 60 s with the faults, **sustained** | 0 | 0 | 0.15, 0.62 | 0.13 | 66, 85 | 73 | 40 | 4.0 |
+| 50,000 for 60 s | **0.16%** | 0 | 0.21, 1.5 | 0.16 | 77, 98 | 77 | 38 | 4.5 |
+
+**No second after the faults broke a limit on waits or refusals.** The worst had 0.45 s at p90, and 2.5 s at p99. Streams on the frozen workers paused for up to 6.3 s while they moved.
+At 50,000 one router refused for want of CPU, though its host withheld only 0.85 cores on average. So that rate held once in two tries.
+
+| Phase | Half had finished | 90% | All | The limit | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start | 7.4 s | 12.2 s | 12.4 s | About 1 s | Routers waited for the last nodes |
+| Warm-up | 101 s | 138 s | 177 s | 81 s | One machine came 30 s after the rest, and its router later refused at 50,000. Its speed in the survey was the median's |
+| 40,000 for 180 s, three times | 186 s | 186 to 187 s | 187 to 188 s | 186 s | No tail |
+
+| First step, ms | Reading | In line | Choosing | At the worker | The answer | First token, at the client |
+|---|--:|--:|--:|--:|--:|--:|
+| Median | 0.26 | 0.02 | 10 | 44 | 3,983 | 60 |
+| Slowest 1% | 6.6 | 3.0 | 25 | 2,335 | 4,015 | 1,988 at p99 |
+
+| First step, cores of the mean machine | Computing | Kernel and network | On disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|
+| Routers' | 1.6 | 1.7 | 0 | 0.6 | 4.0 |
+| Workers' | 1.4 | 1.9 | 0 | 0.9 | 3.9 |
+| Stores' | 0.7 | 2.2 | 0 | 1.7 | 3.3 |
+
+A chat had 28,000 tokens in its worker's memory, copied 1,500 to 2,000 from a peer, read 120 to 160 from a store, and computed 460. The worst tenant's first token took 2.6 to 2.7 s at p99.
+Computed tokens **fell** here, from 1.03 to 1.01 times the never seen. So our guess that copies caused B's rise is doubtful, and its starved hosts are as likely a cause.
