@@ -1,6 +1,6 @@
 # Why 24 routers sank a fleet, and how to link it
 
-**The problem.** The brief's load needs one or two dozen routers. With 2,400 workers and 24 routers on 32 cores, c50942ea does not start. Every worker has two links to every router, and sends each its echoes, loads and events.
+**The problem.** The target load needs one or two dozen routers. With 2,400 workers and 24 routers on 32 cores, c50942ea does not start. Every worker has two links to every router, and sends each its echoes, loads and events.
 
 **This is the record of the trials.** [relays.md](relays.md) says what was built from them, and where it differs. The two designs are kept in the history with none of their changes applied: the direct one ends at 2b6c672a, and the relay, which builds on it, at 64d7238a. The commits e52f335d and 92b1fba3 are the relay on the wire with cluster ids. `TRIAL_WITHOUT` lists the changes to switch off. We chose the relay.
 

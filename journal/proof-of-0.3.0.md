@@ -9,9 +9,9 @@ The client was never more than 0.3 s late. [An earlier record](proof.md) covers 
 
 | Finding | Cause | State |
 |---|---|---|
-| With relays, a router credits workers that its packets do not reach, if theirs still reach it. The record saw 7.1 s, when the cut ended, and a small test about 12 s. A cut of both directions ends credit in time | By the code, `Pulse::silence` takes any new packet from the worker as proof that the link passes. Which message an idle worker sends was not seen | `one_way_cut_keeps_relayed_credit` |
+| With relays, a router credits workers that its packets do not reach, if theirs still reach it. The record saw 7.1 s, when the cut ended, and a small test about 12 s. A cut of both directions ends credit in time | By the code, `Pulse::silence` takes any new packet from the worker as proof that the link passes. Which message an idle worker sends was not seen | Fixed in eb67c4ef |
 | A cut that resets connections ends an engine's streams that cannot move, within about a second. The manual says that they outlast 8 s | A reset looks like a dead bridge, which then has [0.3 s to dial again](relinking.md#telling-a-dead-bridge-from-a-broken-link) | `resetting_cut_ends_streams` |
-| `node forget` succeeded for a wiped store while a router was frozen. Purges and drains then waited for the old disk again | Probably the late router still has the dead store's link, and lists every linked store that the ledger lacks | `forgotten_disk_is_listed_again` |
+| `node forget` succeeded for a wiped store while a router was frozen. Purges and drains then waited for the old disk again | Probably the late router still has the dead store's link, and lists every linked store that the ledger lacks | [Fixed](bugs/forgotten_disk_is_listed_again.md) in e85ccf54 |
 | After a cell was cut off, a tenant was refused one or two requests below its 120 a minute | A try that the first router has given up still arrives when the cut heals. That it is then counted is inferred | `tries_in_two_cells_count_twice` |
 | A tenant was refused up to seven requests below that limit for 12 s, a minute after one router had died during another's pause of 16 s | Not proved. The excess fits the dead router's last counts being dated from the other's waking | Seen once |
 | Two engine streams that were cut three or four times, and came back to an engine that they had left, were billed for 18,333 and 1,479 computed tokens. The engines computed 12,555 and 916 | Not proved. Both figures fit the second try at that engine being given its first try's counts | Seen twice |

@@ -1,6 +1,6 @@
 # A namesake cluster's disk holds up purges
 
-**Found by** the long fault check, `bench/run faults`. This round's list of members caused it. The quick check does not show it.
+**Found by** the long fault check, `bench/run faults`. The new list of members caused it. The quick check does not show it.
 
 **How it shows.** The check gives a store the disk of another cluster that has the same secrets and the same router name. Every later purge and removal then waited for that cluster's store's folder. So the tenant whose removal had begun got 401s for the rest of the run, which were 1,464 of its 1,487 breaches.
 

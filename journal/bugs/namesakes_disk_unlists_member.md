@@ -1,6 +1,6 @@
 # A namesake cluster's disk struck our members off
 
-**Found by** an independent test (by a model), from a lead of the author who tried to fix [namesakes_disk_holds_up_purges](namesakes_disk_holds_up_purges.md). This round's list of members caused it.
+**Found by** an independent test (by a model), from a lead of the author who tried to fix [namesakes_disk_holds_up_purges](namesakes_disk_holds_up_purges.md). The new list of members caused it.
 
 **How it showed.** Two clusters had one cluster secret and one router name, and a store of ours started on a disk of the other's. That cluster had forgotten its `store-1`, and ours was down. A removal was then confirmed while our `store-1` kept 64 of 64 blocks. The same happened to a killed router if the other cluster's routers had merely been stopped cleanly, and the removed key later worked there.
 
