@@ -335,8 +335,10 @@ One machine cannot answer these, since it has no tunnels and cannot carry a tent
 | B: 60,000 for 60 s | **0.58%** | 0 | 0.46, **3.2** | 0.22 | 89, 115 | 105 | 42 | 5.0 |
 | B: 70,000 for 60 s | **7.8%** | 0 | **3.8**, **refused** | **0.35** | 106, 129 | 104 | 48 | 5.4 |
 
-**The faults** came together, 12 s in: 8% of the workers froze, and a router and a store were killed. No stream failed in either run. In A the limits held again after **1 s.**
+**The faults** came together, 12 s in: 8% of the workers froze, and a router and a store were killed. No stream failed in either run, but clients resent 4,990 and 3,985 broken requests. In A the limits held again after **1 s.**
 So they did in B, but 18 to 21 s after the faults one router, whose host withheld 2.9 cores, refused 208 requests. By the rule that every later second must hold, B's recovery took **22 s,** against a target of 5.
+
+After B's step at 60,000, two workers each lacked credit at one router. At 70,000 the slowest answered request waited **19.5 s** for its first token, though no generator was over 0.31 s late. We did not trace either.
 
 ### Why A missed
 
@@ -385,7 +387,7 @@ A chat cost routers 1.6 ms against a limit of 0.55, workers 1.9 against 0.7, and
 
 - **The rate: routers whose hosts take their cores.** Every refusal at 40,000 came from one or two routers, whose hosts withheld 1.1 to 2.9 cores on average. Two steps used over half of the allowance for refusals, so a worse host would break it. At 60,000, 98% of the refusals were for routers' own CPU, while the mean router's machine had three idle cores.
 - **Routers' 62 cores, against an aim of 48.** Each further chat between 40,000 and 60,000 cost 1.3 ms. So 48 cores need cheaper reading and writing of clients' requests, and not fewer routers alone.
-- **Copies cost memory and compute.** A chat copied 1,500 to 2,000 tokens from peers, against 460 to 870 in A. Computed tokens rose from 1.03 to 1.07 times the never seen over the three long steps, and A's stayed at 1.02. We think that the copies evict more than these small stores keep, but did not check. No run was long enough to show where that settles.
+- **Copies cost memory and compute.** A chat copied 1,500 to 2,000 tokens from peers, against 460 to 870 in A. Computed tokens rose from 1.03 to 1.07 times the never seen over the three long steps, and to 1.11 in the next two. A's stayed at 1.02. We think that the copies evict more than these small stores keep, but did not check. No run was long enough to show where that settles.
 - **Stores' machines have the most packets,** since 7 to 8 a chat reach only eight machines. Gathering a worker's writes is the next thing to try.
 
 ### The released binary
@@ -402,7 +404,8 @@ Run C is that binary, of 2a5729a4, with B's layout and flags. It left out 2 of 9
 | 60 s with the faults, **sustained** | 0 | 0 | 0.15, 0.62 | 0.13 | 66, 85 | 73 | 40 | 4.0 |
 | 50,000 for 60 s | **0.16%** | 0 | 0.21, 1.5 | 0.16 | 77, 98 | 77 | 38 | 4.5 |
 
-**No second after the faults broke a limit on waits or refusals.** The worst had 0.45 s at p90, and 2.5 s at p99. Streams on the frozen workers paused for up to 6.3 s while they moved.
+**No second after the faults broke a limit on waits or refusals.** The worst had 0.45 s at p90, and 2.5 s at p99. Streams on the frozen workers paused for up to 6.3 s while they moved, and clients resent 3,973 broken requests.
+The other steps are judged whole. Five of the first step's first nine seconds passed 0.5 s at p90, and its slowest first token took 9.2 s. Three workers' machines were starved in it, with round trips of over 4 s at p99.
 At 50,000 one router refused for want of CPU, though its host withheld only 0.85 cores on average. So that rate held once in two tries.
 
 | Phase | Half had finished | 90% | All | The limit | Why the last were last |
@@ -422,5 +425,5 @@ At 50,000 one router refused for want of CPU, though its host withheld only 0.85
 | Workers' | 1.4 | 1.9 | 0 | 0.9 | 3.9 |
 | Stores' | 0.7 | 2.2 | 0 | 1.7 | 3.3 |
 
-A chat had 28,000 tokens in its worker's memory, copied 1,500 to 2,000 from a peer, read 120 to 160 from a store, and computed 460. The worst tenant's first token took 2.6 to 2.7 s at p99.
-Computed tokens **fell** here, from 1.03 to 1.01 times the never seen. So our guess that copies caused B's rise is doubtful, and its starved hosts are as likely a cause.
+A chat had 28,000 tokens in its worker's memory, copied 1,500 to 2,000 from a peer, read 120 to 160 from a store, and computed 460. The worst tenant's first token took 2.6 to 2.7 s at p99, and 3.6 s with the faults.
+Computed tokens **fell** here, from 1.03 to 1.01 times the never seen over the long steps. So our guess that copies caused B's rise is doubtful, and its starved hosts are as likely a cause.

@@ -1,6 +1,6 @@
 # Simulation
 
-These runs are older than [today's admission](../admission.md). [The manual](../../docs/benchmarks/simulation.md) has newer ones.
+These runs are older than [today's admission](../admission.md).
 
 **Every figure on this page is simulated**, apart from the real runs that it is compared with below.
 
