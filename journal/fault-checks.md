@@ -555,3 +555,33 @@ In the two failures, routers counted 29 and 193 lost attempts, for about 2,250 r
 We tried subtracting the jobs that must have been older requests': those that were answered in the 12 s, less all jobs that workers held at the start. That took off 131 jobs in one run, and none in the next, which still failed.
 The rest may be jobs of older requests that were later refused, but workers do not say whose jobs they took. So the subtraction was dropped, and the check is unchanged.
 Letting the fleet drain first would measure the right thing. It would also end the only test of workers that wake into slowness.
+
+## The checks of 0.3.0's binary
+
+Each mode ran once, against the static, profile-guided binary of 2a5729a4, with the harness of c9637b69. Four runs at a time shared 24 cores. [The manual](../docs/benchmarks/faults.md#results) has the figures.
+
+### Cells: credit that was missing at one look
+
+The only breaches were of two routers, at one moment. They did not credit `store-3` with a prompt that it held at all of its own looks. Another cell had just been killed and was starting again, and theirs had no fault.
+
+| Seconds | Both routers credit | `store-3` | `store-0` | The prompt's worker |
+|---|---|---|---|---|
+| 52.83 to 53.11 | The worker and `store-3` | Holds it | Lacks it, since 51.15 | Holds it |
+| 53.26 to 53.35 | `store-3` | Holds it | | Lacks it |
+| 53.56 to 53.60 | `store-0` | Holds it, 1 ms after the routers answered | Holds it | |
+| 53.87 | Both stores | | | |
+
+**So the look that 49f44ac1 added did not find the chunks away, and the cause is not proved.** This is what fits:
+
+- A worker offers evicted blocks to the stores, which write what they lack and copy it to each other. That is how `store-0` would have regained the prompt just then.
+- The stores were full, and `store-0` had evicted this prompt 2 s before. `store-3` may have evicted it after 53.35, reported that, and been sent it again.
+- A busy node reports every 0.1 s. So the store could hold the blocks for that long before the routers knew, as the promise allows.
+
+That needs the blocks to have returned in the last 0.1 s before the look. The record has no store's events, and no other followed prompt was credited to `store-3` then. So it cannot rule out that all of that store's credit lapsed, for under 0.6 s.
+The routers' and the store's logs show no lost link. Either way credit was missing and not stale, which costs at most a recompute. The other 9,360 samples that were due credit had it.
+Earlier sightings had the same shape, with both of a cell's routers at one look. To settle it, a store's `/explain` would have to say when it got each chunk.
+
+### Congestion
+
+All three breaches are the known `shedding_outlasts_shortage`, or a slow refusal in that shortage. After the workers' dip of 20 s, the extra wait was still 1.7 s at p90 when the watch ended after 12 s, against 0.5 s.
+Refusals in that dip took 1.27 s at p90, against 1 s. After the burst, refusals ended in 2 s and long waits in 4 s. The other ten shortages kept the limit of 3 s, and the clients were at most 0.02 s late.

@@ -1,7 +1,7 @@
 # Checking the promises of 0.3.0 from outside
 
 This is an independent test (by a model) that wrote none of the product. It ran 5f42be19, built without link-time optimisation, on six cores of a 32-core machine whose load was 18 to 145.
-The client was never more than 0.3 s late. [An earlier record](proof.md) covers 41f27eb5.
+The client was never more than 0.3 s late. [An earlier record](proof.md) covers 41f27eb5, and [the last section](#the-released-binary) the released binary.
 
 **It found no leak and no wrong answer, in 118,812 requests under 1,010 faults.** It found no lost block either, though [one run's evictions](#where-the-checker-was-wrong) are explained only by inference.
 
@@ -92,3 +92,50 @@ After the finding about `node forget`, the rig repeats that command when a drain
 - **A miss.** A hit must be explained, but a cache that is lost for no reason is seen only in the quiet tenant's prompts. Few of those were written to a full store with no fault near.
 - **Limits while routers are cut from each other,** and whether a worker gets work again after `drain --undo`.
 - People and budgets, TLS, skewed clocks, delay on links, `--store-copies`, `--cell-copies`, backups and the upgrade.
+
+## The released binary
+
+The same rig then ran 16 scenarios once each, with new seeds, against the static, profile-guided binary of 2a5729a4. Three at a time shared eight cores, and the client was at most 0.11 s late.
+**It found no leak, wrong answer, lost block or stale credit, in 70,250 requests under 568 faults. But it exited with 1,** and only five runs had no breach. The checker caught all 27 spoilt records.
+
+| Promise | Breaches | Checks |
+|---|--:|--:|
+| Answers equal a full recompute (1, 2) | 0 | 57,995 |
+| Each request ends in one answer or refusal (1) | 2 | 70,250 |
+| An accepted stream finishes when nodes fail (1) | 1 | 45,976 |
+| An engine's stream outlasts a cut of 8 s | 4 | 433 |
+| No hit, credit or salt crosses tenants, salts or a purge (3) | 0 | 52,210 |
+| Keys, removals and purges take effect | 1 | 9,290 |
+| No credit 5 s after a loss (4) | 0 | 252,181 |
+| Without faults, a block held for 1 s is credited (4) | 0 | 72,678 |
+| No wait of over 10 s (5) | 1 | 70,250 |
+| A refusal has its status and retry hints (5) | 0 | 9,040 |
+| No refusal while there is room (5) | 405 | 70,250 |
+| A drained worker has no work and gets none | 4 | 16,610 |
+| A quiet tenant's blocks stay stored | 0 | 123 |
+| Limits hold, and refuse nothing below them | 27 | 16,502 |
+| Each request has one right line and bill | 223 | 69,293 |
+| An engine runs a request once | 0 | 5,936 |
+| No panic or bad exit | 0 | 392 |
+
+Each of the 668 breaches was traced from its record. The checker was not changed. These three kinds are new:
+
+| Breaches | Seen | Inferred |
+|--:|---|---|
+| 1 | **An unstreamed answer waited 10.97 s, against 10 s,** beside the 12.3 s that its 613 tokens take. After 9 s its router was cut off from the cell that was writing it, and 2 s later a second try began again at token 0. That try's line shows a wait of 2.03 s | Routers count the lost try's decoding as the request's own time. The promise allows for decoding only once |
+| 25 | **A tenant was refused up to 640 tokens below its 4,000 output tokens a minute,** for 30 s from a cell's cut. Three of its requests had a try in each of two cells, which wrote 623 tokens more than the client got | Both tries count, as in `tries_in_two_cells_count_twice`. That covers 24 of the refusals, and falls 17 tokens short of the other |
+| 1 | The same tenant was refused 3 tokens below that limit in another run, while a router was stopping | Nothing. No request had two tries |
+
+These are known, or are what the manual says:
+
+| Breaches | Seen | Inferred |
+|--:|---|---|
+| 628 | The rig wiped both routers of a cell that has no store, and so [every copy of its ledger](../docs/clusters.md#catching-up). It did not run `init`, as their logs asked. They refused everything from then on, which gave 405 refusals, 221 missing lines, an unconfirmed purge and a failed check at rest | The log leaves out requests whose keys a router cannot check |
+| 4 | `drain` or its `--undo` failed all of the rig's 20 tries. A router was cut off or dead for that time. The errors named it, except when the rig asked that router itself | |
+| 4 | Streams ended in a cut that reset connections | `resetting_cut_ends_streams` |
+| 2 | Requests got a 502 after every bridge was killed twice in 13 s. [Two failures](../docs/api.md#errors) end a request | |
+| 1 | An engine's stream ended in an error after 9.3 s. It came through another cell's router, which froze for 13.5 s | `engine_stream_dies_with_router` |
+| 1 | A stream that came back to an engine was billed for 3,620 computed tokens, and the engines computed 3,093 of its prompt | As [above](#what-is-wrong), the second try there was given the first's counts |
+| 1 | A batch request was billed for 2,825 computed tokens, and its response said 473. In a flood it had left a slow worker, which held none of its prompt | The rest is what that worker had computed, [which counts](../docs/limits.md#the-request-log) |
+
+In eight more samples a router lacked credit for a sound worker beside other routers' faults, which no promise covers. The stalest credit was 3.5 s old.
