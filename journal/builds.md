@@ -21,3 +21,5 @@ All four were made at once on 32 cores, beside a fifth, so each would be quicker
 With both, the compiler ended with a segmentation fault although its profile was fresh. So a stale profile was not the cause of the earlier crash.
 
 We did not build 640d3f7d as one unit, so what the quicker build costs a router is unmeasured.
+
+For 0.3.0, `cargo install` took 163 and 203 s, and the static guided build 667. [Its gain](results/tokens.md#030-beside-c50942ea) was 0 to 12% over HTTP/1.1, and none elsewhere.

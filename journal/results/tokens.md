@@ -2,6 +2,63 @@
 
     bench/run tokens [--only CASE...] [--cores N...] [--beside NAME=PROGRAM]
 
+## 0.3.0, beside c50942ea
+
+    bench/run chat-cost --quick --only http1 affinity --seconds 8 --seed SEED --beside old=PROGRAM plain=PROGRAM
+    bench/run tokens --quick --seconds 8 --only bridges-http1 smg bridges-http2 --beside old=PROGRAM plain=PROGRAM
+
+Two fresh 32-core AMD EPYC virtual machines each made three runs, and every run timed the builds in turn. Nothing was refused, no stream broke, and no answer was wrong.
+
+- c50942ea is its own release build, optimised as one unit. *Plain* is `cargo install --locked --path crates/quillpath`. *Guided* is the static binary that a release ships, from `RUSTFLAGS=-Ctarget-feature=+crt-static scripts/guided`.
+- Machine A had a5387c1a, and ran one benchmark at a time. Its guided build failed, because we had put the right `llvm-profdata` last on the PATH. So the plain build ran twice in each run, which shows the noise: **one binary differed from itself by up to 7% before stand-ins, and 13% before engines.**
+- Machine B had 5bdf4eea, which is 16 small fixes later. The two benchmarks ran at once, on 16 cores each.
+- The hosts withheld under 4 CPU-seconds from each run, but 1,241 from B3. A figure counts only if a token's age was at most 110 ms at p99. Those in brackets were older, or lack a partner that counts. The others' ages were 94 to 104 ms.
+
+| Routers before stand-ins, CPU-µs a chat | A1 | A2 | A3 | B1 | B2 | B3 | Over c50942ea |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Seed | 135016 | 314004 | 858569 | 493855 | 974289 | 317879 | |
+| HTTP/1.1, c50942ea | 1,941 | 1,761 | 1,799 | 1,938 | 1,886 | 2,278 | |
+| Plain | 1,475, 1,432 | 1,464, 1,478 | 1,488, 1,420 | 1,438 | 1,387 | 1,789 | **0.79** (0.74 to 0.84) |
+| Guided | | | | 1,324 | 1,217 | 1,797 | 0.68, 0.65, **0.79** |
+| HTTP/2 with affinity, c50942ea | 1,552 | 1,559 | 1,585 | 1,482 | 1,388 | (2,398) | |
+| Plain | 995, 989 | 1,038, 967 | 980, 1,051 | 990 | 954 | (1,426) | **0.65** (0.62 to 0.69) |
+| Guided | | | | 969 | 1,108 | (1,273) | **0.65, 0.80** |
+
+| A router + its bridges | A1 | A2 | A3 | B1 | B2 | B3 | Over SMG |
+|---|--:|--:|--:|--:|--:|--:|---|
+| SMG, HTTP/1.1 | 7,087 | 7,924 | 6,722 | 8,008 | 7,527 | (11,660) | |
+| HTTP/1.1, c50942ea | 1,672 + 2,145 | 1,902 + 2,200 | 1,684 + 2,114 | 1,594 + 2,074 | 1,535 + 1,953 | (2,450 + 2,964) | 0.52 (0.46 to 0.57) |
+| Plain | 1,375 + 1,965 | 1,552 + 2,096 | 1,308 + 1,897 | 1,377 + 1,957 | 1,378 + 1,966 | (3,050 + 3,702) | **0.47** (0.42 to 0.50) |
+| Plain again | 1,368 + 1,968 | 1,540 + 2,160 | 1,375 + 1,993 | | | | |
+| Guided | | | | 1,411 + 2,027 | 1,368 + 1,976 | (1,638 + 2,301) | **0.43, 0.44** |
+| HTTP/2, c50942ea | 1,330 + 2,096 | 1,440 + 2,160 | 1,320 + 2,050 | 1,342 + 2,184 | 1,336 + 2,055 | (3,163 + 5,066) | 0.45 (0.44 to 0.50) |
+| Plain | 945 + 1,917 | 1,030 + 2,101 | 923 + 1,954 | 1,023 + 2,133 | 938 + 2,009 | (1,206 + 2,398) | 0.40 (0.39 to 0.43) |
+| Plain again | 882 + 1,867 | 1,166 + 2,209 | 873 + 1,860 | | | | |
+| Guided | | | | 1,065 + 2,201 | 828 + 1,874 | (1,833 + 4,203) | **0.41**, 0.36 |
+
+**The guided build's gain is not established.** It took 0.92, 0.88 and 1.00 of the plain build's CPU over HTTP/1.1, 0.98 and 1.16 over HTTP/2, and no less before engines. Its median meets the target of 0.7, but on one machine, where the plain build did better than on the other.
+
+**First tokens through bridges are slower than c50942ea's.** In every run that counts they took 20 to 21 ms at the median and 32 to 35 at p99, against 14 to 15 and 26 to 30. SMG's took 13 to 14 and 23 to 26.
+We suspect [the longer beat](../report-rounds.md#each-change-by-itself) for 2 or 3 ms of that, and have not traced it.
+
+A stream took 245 to 261 KB over HTTP/1.1 and 182 to 198 over HTTP/2, as c50942ea's did.
+
+| Build, from clean and with its crates fetched | A, seconds | B, seconds |
+|---|--:|--:|
+| `cargo install`, whose target is 360 | 163 | 203 |
+| c50942ea | 636 | 654 |
+| Guided, with its training | | 667 |
+
+The builds ran side by side, so each would be quicker alone.
+
+### What bounds each miss
+
+This is arithmetic on [earlier profiles](../report-rounds.md#where-it-goes) and the figures above. No new profile was taken.
+
+- **HTTP/1.1, at 0.7.** Writes in the kernel are 31% of the router, and only older tokens would make them fewer. The plain build would have to lose a sixth of all the rest, where no avoidable item is over 3%.
+- **HTTP/2, at 0.5.** That is about 770 µs, against 990. Tokenising, parsing, routing and the path from link to outlet are 45%, and reports and the index 20%. Everything that we know of and [did not build](../report-rounds.md#not-built) comes to under 5%.
+- **SMG, at 0.4.** The bridges are 59% of the sum, and fell only 5 to 10% since c50942ea. They read the events that an engine writes for each token, and the rest of their profile is flat. They alone take 0.27 of SMG's CPU, so the router would have to fall to about 1,000 µs.
+
 ## The whole table at 7f0a7c46
 
 Three runs on a 32-core AMD EPYC virtual machine, without link-time optimisation. The rows for one and four cores ran two at a time, on separate halves of it.
@@ -100,7 +157,7 @@ A router had four cores at 400 chats a second, and 24 mock engines. SMG 1.13.0 t
 
 The rows for HTTP/2 ran beside SMG on other cores, and are divided by its median.
 
-### The latest build, other formats and TLS
+### a2bd3a71, other formats and TLS
 
 Neither build had link-time optimisation here. These are four runs, with both builds at once on cores of their own, and 250 chats a second on each router's one thread.
 The host withheld CPU in the last two runs, which raised both builds' ages past 110 ms in most cases. The newer build is a2bd3a71's code, which took huge pages sooner than today's.
