@@ -12,7 +12,7 @@ None found a leak, a wrong answer or a loss. Two missed a target for overload, o
 | Show a known issue | 2 |
 | Miss a target for overload | 2 |
 
-The cases that need a live vLLM are not among these, and did not run. Nor did the fixes that came after 5f42be19.
+The cases that need a live vLLM are not among these, and did not run. Most of those that hold [ran again on the released binary](#on-the-released-binary).
 
 **Method.** Each case had its own network and processes. Up to about 30 shared six cores with compilers, and those about overload ran one to three at a time.
 A wrapper gave nodes that start by hand their cluster's id, ran `init` once, and added `--expect-model`.
@@ -84,3 +84,10 @@ Tests of recorded folders, and of the migration, cover most of these.
 | `long_answers_refuse_quiet` | 6 of 6 refused, as at c50942ea. None with `--engine-seats` | The known issue `uncounted_seats_all_fill` |
 | `lost_region_slows_survivors` | 26.4% of displaced turns refused, against a limit of 22.8%. The survivors' own were never refused, and their worst p90 was 0.97 s | Not traced. [An earlier run](finding-copies.md#without-copies) refused 21.4%, and missed the survivors' limit of 1 s |
 | `busy_router_queues_before_shedding` | At twice its peak, a router kept 55% of 796 chats a second, against a target of 60%. A second run kept 96% of 694. Every request had a response in 10 s | [Admission swings](router-shedding.md#what-is-left), we suppose. An earlier run kept 72% |
+
+## On the released binary
+
+343 of the cases ran once more, against the static, profile-guided binary of 2a5729a4, and **all 343 held.** They had the same wrapper and changes. One is `long_answers_refuse_quiet`, which holds only because it was given `--engine-seats 8`.
+
+The other 39 did not run again. Thirteen held before but need quiet cores, and two are the misses under overload. The other 24 are the obsolete ones, those that fail in their set-up or need an old build, and `silent_prefill`.
+We did not repeat the search for empty passes.

@@ -585,3 +585,12 @@ Earlier sightings had the same shape, with both of a cell's routers at one look.
 
 All three breaches are the known `shedding_outlasts_shortage`, or a slow refusal in that shortage. After the workers' dip of 20 s, the extra wait was still 1.7 s at p90 when the watch ended after 12 s, against 0.5 s.
 Refusals in that dip took 1.27 s at p90, against 1 s. After the burst, refusals ended in 2 s and long waits in 4 s. The other ten shortages kept the limit of 3 s, and the clients were at most 0.02 s late.
+
+### A divided index: credit that was missing after a cut
+
+With `--quick --large --routers 9 --load 0.5`, one router left a sound worker out of two looks in a row, and had it 0.04 s before and after. No other router did. That was 0.16 s after a cut of another router had healed, and that one did not credit the worker again for 0.8 s.
+
+The cause is not proved. The first router may have asked the healed one about the prompt, since `/explain` takes even an answer that is marked as partial. But peers that announce the most credit are asked first, so that needs an old announcement, held up by the cut.
+The record does not say who was asked. The promise of credit holds only without faults, but the check excuses only those of the router or the holder, so it counts two breaches.
+
+The run of `slow-fleet` and the eight steps that only `--only` makes had no breach. A request took 0.93 jobs in the slow fleet.
