@@ -6,8 +6,20 @@ serves agents therefore runs out of fast memory long before compute. This page m
 [sustained](../../docs/load.md#measures). The limit that binds is an extra wait of 0.5 s at p90, so a run
 holds while at most 10% of its turns are *late*.
 
-Quillpath holds **184 sessions a worker**, which is a third of the ceiling. That figure and the simulator's date from commit e5893ce.
+An earlier release held **184 sessions a worker**, which is a third of the ceiling. That figure and the simulator's date from commit e5893ce.
 The sections from [The limit](#the-limit) to [Working sets](#working-sets-of-three-times-fast-memory) were last measured at 4998ff3.
+
+## 0.3.0, at 184 sessions a worker
+
+A plain release build of c9637b69 and a quick one of c50942ea replayed the same traces at the same time, by the method below. Each had three cores of a [busy machine](peers.md#030). Nothing was refused, failed or wrong.
+
+| Seeds 789725, 835995 and 56402 | 0.3.0 | c50942ea |
+|---|---|---|
+| Extra wait at p90, ms. The limit is 500 | **518, 524, 544** | **505**, 493, **515** |
+| Extra wait at p99, s | 1.56, 1.78, 1.75 | 1.67, 1.69, 1.76 |
+| First token at p50, ms | 85, 82, 85 | 87, 82, 86 |
+
+**So 0.3.0 sustained none of the three, and c50942ea one.** It was 3 to 6% later at p90 on every seed, and we have not found why. No lower load was run, so its limit is not known.
 
 ## Method
 

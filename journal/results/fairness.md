@@ -1,7 +1,5 @@
 # Fairness between tenants
 
-These runs are older than [today's admission](../admission.md). [The manual](../../docs/benchmarks/fairness.md) has newer ones.
-
     bench/run fairness                                 # 10 minutes, on 3 cores
     bench/run fairness --quick --only tiny,pinning
     bench/run fairness --program old/quillpath target/release/quillpath
@@ -9,6 +7,45 @@ These runs are older than [today's admission](../admission.md). [The manual](../
 Each trial starts a cluster of real processes: 2 routers, 1 store and light workers of 40,000 blocks. The clients
 check every answer against their own model, and every wait against the ten seconds. With several programs, the trials
 alternate between them. The exit code is 1 if the last one misses a target.
+
+## 0.3.0, beside c50942ea
+
+A plain release build of c9637b69 and a quick one of c50942ea ran the trials below with `--quick --jobs 12`, on a 32-core AMD EPYC virtual machine. The seeds were 241834, 990121 and 988096.
+The host withheld 1,000, 269 and 403 CPU-seconds from the three rounds, of three to five minutes each. Cells give the quiet tenant's extra wait at p90/p99, in ms. It was never refused.
+
+| Beside | 0.3.0 | c50942ea |
+|---|---|---|
+| Nothing | 16/90, 37/79, 12/55 | 17/90, 37/79, 11/54 |
+| Long prompts, open | 24/136, 44/147, 20/94 | 21/85, 51/110, 22/111 |
+| Closed | **273/1,716**, **55/662**, 21/92 | 25/147, 53/388, 16/94 |
+| Huge prompts, open | 41/192, **55/1,830**, 44/169 | 22/87, **66/1,756**, 44/133 |
+| Closed | 30/119, 48/107, 30/105 | 47/269, 57/181, 41/273 |
+| Tiny prompts, open | **109/259**, **116/359**, 59/205 | 61/150, 82/272, 54/209 |
+| Closed | **147/320**, **143/482**, **161/506** | **141/380**, **147/503**, **186/479** |
+| Full seats, open | 32/93, 23/74, 52/99 | 29/72, 22/80, 54/111 |
+| Closed | 29/88, 31/80, 46/93 | 34/94, 29/89, 66/127 |
+| Long answers, open | 14/30, 12/20, 32/70 | 15/25, 11/18, 39/64 |
+| Closed | 16/26, 11/18, 29/61 | 15/24, 12/26, 38/64 |
+| Unread streams, open | 22/82, 21/78, 36/90 | 19/82, 16/75, 30/80 |
+| Closed | 13/18, 13/36, 25/42 | 12/23, 12/28, 22/41 |
+
+**0.3.0 missed 8 of 36 floods, and c50942ea 4.** The difference is in closed loops of long prompts and open ones of tiny prompts, on two seeds of three. It is not traced, and may be the machine's.
+Both builds pinned 91% of the long answers that fit before their first refusal, evenly.
+
+Through bridges, with 50 busy tenants, time allowed only the first two seeds. Every trial of either build missed a target. Cells give the p90 in ms, for both open loops and then both closed ones. Refusals are in brackets.
+
+| Beside | 0.3.0 | c50942ea |
+|---|---|---|
+| Long prompts | 602, 827; 680, 783 | 491, 825; 298, 618 |
+| Huge prompts | 677, 906; 3,623, 3,604 | 700, 4,038; 1,773, 1,914 |
+| Tiny prompts | 291, 299; 339, 404 | 256, 309; 361, 612 |
+| Full seats | 3,563 (1), endless (8); 4,079, 6,756 (2) | 3,395, 6,690 (1); 7,867 (5), 3,459 |
+| Long answers | 737, 639; 667, 749 | 425, 661; 667, 612 |
+| Unread streams | Endless (32 to 50) | Endless (32 to 37) |
+
+The clients' checks of answers and deadlines found nothing in 0.3.0's trials. They found 8 breaches in c50942ea's through bridges, whose kinds we did not keep.
+
+The sections below are older than [today's admission](../admission.md).
 
 ## A quiet tenant beside a flood
 

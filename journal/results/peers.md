@@ -4,6 +4,36 @@ Every router gets the same eight simulated engines and the same seeded traffic f
 wrong in any run. `bench/run goodput` installs Dynamo 1.6.1, SMG 1.13.0 and vllm-router 0.2.0 from PyPI, and needs a
 C++ compiler, `ip` and user namespaces.
 
+## 0.3.0
+
+A plain release build of c9637b69 ran with the method and the peers' settings of the next section, which were not tuned again. All 21 fleets of a seed ran at once, on 21 cores of a 32-core AMD EPYC virtual machine.
+Those cores were at most 71 to 82% busy, and the host withheld 330, 496 and 251 CPU-seconds in about 400 s each. Loads in brackets broke a limit.
+
+| Traffic | Engines | Router | Seed 789725 | Seed 835995 | Seed 56402 | Median of the best |
+|---|---|---|---|---|---|--:|
+| Steady | `chunked` | Quillpath | 99 112 128 (146) (163) | 102 113 130 (144) (160) | 99 114 129 (146) (156) | 129 |
+| | | `dynamo-tuned` | 87 97 (114) (130) (146) | 90 99 116 (128) (144) | 87 100 114 (130) (142) | 114 |
+| | | `smg-tuned` | 34 (50) 63 78 (100) | 37 (51) (65) (78) (102) | 35 49 65 78 (101) | 78 |
+| | | `vllm-router` | (39) 56 69 (88) (114) | (42) 58 70 90 (116) | (40) 54 72 (89) (116) | 72 |
+| | `batching` | Quillpath | 73 85 (99) (115) (129) | 76 86 101 (116) (126) | 74 85 99 (116) (130) | 99 |
+| | | `dynamo-tuned` | 54 64 72 (86) (101) | 57 65 73 (86) (102) | 55 (63) 74 (86) (101) | 73 |
+| Flash crowd | `chunked` | Quillpath | (70) 84 (98) (114) (132) | 75 85 99 (117) (130) | 72 85 99 115 (132) | 99 |
+| | `batching` | Quillpath | 56 72 82 (100) (115) | 59 73 84 (102) (115) | 57 73 84 99 (116) | 84 |
+| | | `dynamo-tuned` | 24 31 (40) (48) (57) | 25 33 (40) (49) (59) | 24 32 (39) (49) (60) | 32 |
+| | | `smg-tuned` | 16 24 31 (40) (48) | 17 24 32 (40) (48) | 16 24 (31) (39) (50) | 31 |
+| | | `vllm-router` | (24) (31) (40) (48) (57) | (25) (33) (40) (49) (59) | (24) (32) (39) (49) (60) | None |
+| Sessions | `chunked-2x` | Quillpath | 320 400 (480) | 320 (400) (480) | 320 (400) (480) | 320 |
+| | | Dynamo, credit 4 | 240 320 400 (480) | 240 320 (400) (480) | 240 320 (400) (480) | 320 |
+| | | SMG, threshold 0.3 | 240 320 400 | (240) (320) (400) | 240 (320) (400) | 240 |
+
+With the engines that suit each router, the ratios are 1.13, 3.1 and 1.0, and their geometric mean is **1.5, against an aim of 2.** Peers ran only on the engines that had suited them before.
+
+- **vllm-router held no step of the crowd,** where it had held 31 to 49. We did not keep the reasons, and the fault may be in our setting of it. With its earlier 40, the mean is 1.4.
+- **Quillpath's median is a step below b52c623's in two rows:** 320 sessions against 400, and 99 requests/s against 114 on `batching`. The seeds differ, and the two did not run in turn. At 400 sessions it failed on the extra wait at p99, with 4.6 and 4.9 s, and both peers failed those seeds too. On `batching` it failed on cold prompts' waits.
+- At 320 sessions, its first token took 418, 639 and 471 ms at p90, and Dynamo's 420, 728 and 504. **The aim of half the best peer's is missed.**
+
+The sections below are of earlier releases.
+
 ## On identical batching engines
 
 ```sh

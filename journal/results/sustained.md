@@ -3,6 +3,46 @@
     bench/run sustained --workload steady --rate 770 --no-search --seed 9511
     bench/run sustained --workload all --runs 3    # searches for each rate instead
 
+## 0.3.0
+
+This is a plain release build of c9637b69, on 24 light workers of 200,000 blocks, with 2 routers and 2 stores. The machine was a 32-core AMD EPYC virtual machine. No request failed, and no answer was wrong.
+
+### Beside the first whole version
+
+    bench/run sustained --no-search --rate 700,740,770,800,830 --seed SEED
+    bench/run sustained --no-search --rate 160,200,240,280,330 --seed SEED --binary PROGRAM
+
+Both versions met the same seed at the same time, with 0.3.0's `load`, on three and two cores of their own. [Other fleets](peers.md#030) kept the rest of the machine busy, and the host withheld 330, 496 and 251 CPU-seconds in about 400 s each.
+Each step took a minute. Rates in brackets were not sustained, and we did not keep which limit they broke.
+
+| Seed | 0.3.0, requests/s | Best share of the ceiling | 218da95 | Its share | Ratio |
+|---|---|--:|---|--:|--:|
+| 789725 | 699 743 776 (794) (827) | 96% | 157 199 (244) (280) (329) | 25% | 3.9 |
+| 835995 | (706) 741 (775) 803 (824) | 95% | 162 201 240 (282) (329) | 31% | 3.3 |
+| 56402 | 699 736 761 (800) (825) | 94% | 159 201 239 (274) (330) | 29% | 3.2 |
+
+The medians are 776 and 239, which is 3.2 times. The old version's steps are 17 to 25% apart, so that may be a sixth too high. At those rates the extra wait at p90 was 72 to 86 ms, against 403 to 466.
+
+### Each workload
+
+These are the fixed rates of the next section, on the seeds 241834, 990121 and 988096, with eight clusters side by side on four cores each.
+
+| Workload | Share of the ceiling, % | Minutes held of 3 | First token p50, ms | Extra wait p90, ms | Extra wait p99, ms |
+|---|---|--:|---|---|---|
+| steady | 95, 95, 95 | 3 | 26, 26, 25 | 78, 83, 73 | 447, 567, 416 |
+| agents | 91, 89, 90 | 3 | 124, 119, 123 | 295, 251, 288 | 823, 668, 831 |
+| long-answers | 91, 91, 92 | 3 | 32, 30, 31 | 66, 61, 68 | 451, 372, 435 |
+| working-set | 108, 106, 107 | 3 | 78, 81, 63 | 427, 412, 406 | 2,018, 1,792, 1,951 |
+| flash-crowd | 83, 87, 83 | 3 | 23, 23, 22 | 68, 72, 63 | 1,285, 906, 924 |
+| invalidation | 82, 81, 81 | **1** | 20, 20, 20 | 40, 44, 46 | 548, 1,340, 1,008 |
+| noisy-tenant | 73, 77, 73 | **1** | 21, 21, 20 | 53, 62, 55 | 719, 1,465, 1,271 |
+| hot-prefix | 98, 98, 97 | 3 | 45, 43, 42 | 115, 109, 99 | 630, 589, 417 |
+
+Cold prompts' extra wait at p90 broke its limit of 3 s in all four failures: 4.75 and 3.49 s in `invalidation`, and 3.70 and 3.28 s in `noisy-tenant`. The first of those also refused 19 requests, with 1.07% of the never-seen tokens. Nothing else was refused.
+**`noisy-tenant` held all three minutes with e66e1b1.** Its seeds asked for a little less then, and the two did not run in turn, so we cannot say that the code is the cause.
+
+## e66e1b1
+
 Each cluster had 24 light workers of 200,000 blocks at speed 1, 2 routers and 2 stores. Eight clusters, one for each workload, ran side by side on a
 32-core AMD EPYC virtual machine that ran nothing else. Both versions were built without link-time optimisation and with 16 codegen units.
 This version (e66e1b1) and the last release (4998ff3) ran in turn, for one minute at a fixed rate on each of the seeds 9621 to 9623. These are not searches.
