@@ -594,3 +594,15 @@ The cause is not proved. The first router may have asked the healed one about th
 The record does not say who was asked. The promise of credit holds only without faults, but the check excuses only those of the router or the holder, so it counts two breaches.
 
 The run of `slow-fleet` and the eight steps that only `--only` makes had no breach. A request took 0.93 jobs in the slow fleet.
+
+### Through bridges
+
+The long run had 19 breaches in 628,115 requests, with the clients at most 0.07 s late. No text was wrong. The stalest credit was 4.17 s old. In all, 417 streams ended in an error, and the check excuses all but twelve.
+
+| Breaches | Seen | Inferred |
+|--:|---|---|
+| 12 | **A stream ended in the error `engine_lost`,** after 1 to 11 events. Each one's own bridge had just been restarted (7), killed (3) or frozen (2), on five occasions. Each request was then answered whole on a retry | Nothing. The record does not say why they did not move. The manual allows an error to a stream that loses two bridges, or that another engine does not repeat |
+| 1 | An unstreamed prompt of 36,108 tokens took 10.52 s. It was sent 1.5 s after every node had been killed, as they started again | It waited for them, and then in a cold engine |
+| 3 | A prompt of about 36,000 tokens was refused with room after 9.3 s, twice as a bridge was cut off and once as one was starved | It had been at that bridge, and too little time was left for another |
+| 2 | A quiet tenant was refused twice beside five floods | `cold_prompt_beside_several_floods` |
+| 1 | A router that was cut off answered 429 and not 503, once | The request met its deadline as the cut began |
