@@ -606,3 +606,13 @@ The long run had 19 breaches in 628,115 requests, with the clients at most 0.07 
 | 3 | A prompt of about 36,000 tokens was refused with room after 9.3 s, twice as a bridge was cut off and once as one was starved | It had been at that bridge, and too little time was left for another |
 | 2 | A quiet tenant was refused twice beside five floods | `cold_prompt_beside_several_floods` |
 | 1 | A router that was cut off answered 429 and not 503, once | The request met its deadline as the cut began |
+
+### The plain long run
+
+It had 8 breaches in 722,433 requests, with the clients at most 0.05 s late. No text was wrong, and no wait passed the limit.
+
+| Breaches | Seen | Inferred |
+|--:|---|---|
+| 1 | **A stream ended in an error, though its router had accepted 32 later requests.** That router was cut off four times in 9.5 s, and the error came in the last cut | It found no worker in the gaps, as in [earlier runs](#accepted-answers-that-did-not-go-first) |
+| 4 | 48 requests were refused with room, 3 to 10 s after a router woke from a pause of 8 or 13 s. After another pause, 93.4% were answered, against 95% | Shedding outlasted the woken router's burst |
+| 3 | A quiet tenant was refused five times beside five floods | `cold_prompt_beside_several_floods` |
