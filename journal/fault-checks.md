@@ -616,3 +616,8 @@ It had 8 breaches in 722,433 requests, with the clients at most 0.05 s late. No 
 | 1 | **A stream ended in an error, though its router had accepted 32 later requests.** That router was cut off four times in 9.5 s, and the error came in the last cut | It found no worker in the gaps, as in [earlier runs](#accepted-answers-that-did-not-go-first) |
 | 4 | 48 requests were refused with room, 3 to 10 s after a router woke from a pause of 8 or 13 s. After another pause, 93.4% were answered, against 95% | Shedding outlasted the woken router's burst |
 | 3 | A quiet tenant was refused five times beside five floods | `cold_prompt_beside_several_floods` |
+
+### With TLS, skewed clocks and a large fleet's routers
+
+This used a dynamic, quick build of the same commit, since skewing clocks needs one. It had 715,369 requests under 422 faults, with the clients at most 0.11 s late, and all five promises held.
+Its two breaches are one event: two of five long prompts were refused after 9.3 s, when the stores had been killed and half the workers frozen. The same happened [through bridges](#parts-of-the-long-runs-before-030) before. We did not trace it.
