@@ -83,9 +83,10 @@ const LONGEST_START: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DirectoryArgs {
-    /// Memory for the prefix index, in MiB. Past it, the router gives less credit
-    #[arg(long, value_name = "MIB", default_value_t = Self::default().index_memory_mib)]
-    pub index_memory_mib: usize,
+    /// Memory for the prefix index, in MiB. Past it, the router gives less credit [default: a fifth
+    /// of memory, and at most 8192]
+    #[arg(long, value_name = "MIB")]
+    pub index_memory_mib: Option<usize>,
     /// With this many workers, routers divide the index between them, and relay workers' reports
     #[arg(long, value_name = "N", default_value_t = Self::default().partition_from_workers)]
     pub partition_from_workers: usize,
@@ -109,10 +110,17 @@ fn expected_model(text: &str) -> Result<ModelSpec, String> {
     Ok(<Profile as clap::ValueEnum>::from_str(profile, false)?.spec(model))
 }
 
+impl DirectoryArgs {
+    fn index_bytes(&self) -> usize {
+        let usual = || (quillpath_node::host::memory_bytes() / 5).min(8 << 30) >> 20;
+        self.index_memory_mib.unwrap_or_else(usual).saturating_mul(1 << 20)
+    }
+}
+
 impl Default for DirectoryArgs {
     fn default() -> Self {
         Self {
-            index_memory_mib: (quillpath_node::host::memory_bytes() / 5).min(8 << 30) >> 20,
+            index_memory_mib: None,
             partition_from_workers: 960,
             sticky_conversations: false,
             join: Vec::new(),
@@ -254,10 +262,7 @@ impl Directory {
         Arc::new(Self {
             incarnation: mint::incarnation(),
             join: args.join.clone(),
-            index: Arc::new(Index::with_pause(
-                args.index_memory_mib.saturating_mul(1 << 20),
-                pace::give_way,
-            )),
+            index: Arc::new(Index::with_pause(args.index_bytes(), pace::give_way)),
             leases: Arc::default(),
             partition_from_workers: args.partition_from_workers,
             sticky_conversations: args.sticky_conversations,
