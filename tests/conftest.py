@@ -1,4 +1,5 @@
 import gc
+import itertools
 import os
 import signal
 import subprocess
@@ -17,6 +18,21 @@ os.environ["QUILLPATH_TRUST_TEMPLATE"] = "true"
 # A fast worker gives a store 25 ms before it computes the blocks itself, and a bridge 0.5 s.
 PATIENCE_MS = "4000"
 STALLS = []
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Each process begins with an equal part of the list, so each part opens with lasting tests."""
+    parts = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    lasting = [it for it in items if it.get_closest_marker("lasting")]
+    others = (it for it in items if not it.get_closest_marker("lasting"))
+    ordered, left = [], len(items)
+    for part in range(parts):
+        size = left // (parts - part)
+        first = [lasting.pop() for _ in range(min(size, -(-len(lasting) // (parts - part))))]
+        ordered += [*first, *itertools.islice(others, size - len(first))]
+        left -= size
+    items[:] = ordered
 
 
 def pytest_collection_finish():

@@ -424,7 +424,7 @@ def test_an_unstreamed_answer_in_the_only_seat_of_an_engine_without_signs_is_kep
     assert has_answered(ask(router, ids(1, 300), max_tokens=120, logprobs=logprobs), 120)
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_unstreamed_answers_that_fill_an_engine_without_signs_are_no_hang(nodes, pool):
     router, _ = without_signs(nodes, 2)
     answers = [
@@ -521,7 +521,7 @@ def lost_of_a_mix(nodes, pool, seed, **delays):
     return [(body, it.body[-200:]) for body, it in owed if not has_answered(it, body["max_tokens"])]
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 @pytest.mark.parametrize("seed", [1, 2])
 def test_whatever_an_engine_answers_directly_is_answered_through_a_router(nodes, pool, seed):
     """Each awkward request is short enough to be begun again after a stall, wherever it lands.

@@ -24,7 +24,7 @@ def use_up_a_minute_in_b(world):
     assert {cell_of(answered(world["b"], [1])) for _ in range(10)} == {"b"}
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_what_was_used_in_a_lost_cell_counts_for_one_minute(world):
     use_up_a_minute_in_b(world)
     time.sleep(45)
@@ -33,7 +33,7 @@ def test_what_was_used_in_a_lost_cell_counts_for_one_minute(world):
     assert (answer := ask(world["a"], [1], "acme")).status == 200, answer.body
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_retry_after_says_when_usage_in_another_cell_ends(world):
     """Room comes within 31 s, and a refusal adds up to half at random."""
     use_up_a_minute_in_b(world)

@@ -220,7 +220,7 @@ def test_requests_outlive_a_cell_whose_bridges_die_one_after_another(world, pool
     assert set(statuses) == {200}
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 @known_bug("hung_cell_keeps_its_requests")
 def test_requests_get_past_two_cells_whose_engines_hang(world, pool):
     def hang(handler, _):

@@ -79,7 +79,7 @@ def test_the_end_of_an_engines_stream_is_not_lost_with_its_link(world, pool):
     assert_whole(finished_in_a_cut(world, pool, lambda it: it.reset()), 40)
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_an_engines_stream_that_is_cut_for_good_is_billed_for_what_arrived(world, pool):
     body = finished_in_a_cut(world, pool, lambda it: it.close()).result().body
     assert "event: error" in body
@@ -103,7 +103,7 @@ def test_an_answer_that_is_lost_between_cells_is_billed_as_one_refusal(world, po
     assert [*row[1:4], row[-1]] == ["1", "0", "1", "0"]
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_a_home_logs_a_failure_for_a_stream_whose_link_stays_closed(world, pool):
     engine_in(world, "b", token_time=0.05)
     stream, _ = begin(world, pool, 3000)
@@ -114,7 +114,7 @@ def test_a_home_logs_a_failure_for_a_stream_whose_link_stays_closed(world, pool)
     assert (line["outcome"], line["cause"]) == ("failed", "cell_link_lost")
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 @known_bug("lost_home_restarts_streams_wait")
 def test_a_frozen_engines_stream_ends_in_time_though_its_home_is_lost_too(world, pool):
     engine = engine_in(world, "b", token_time=0.05)
@@ -156,7 +156,7 @@ def test_a_request_is_not_blamed_for_routers_that_only_lost_their_links(world, p
     assert has_answered(answer.result(), 4), answer.result().body
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_a_request_is_refused_in_time_if_its_home_falls_silent_near_its_deadline(world, pool):
     engine = engine_in(world, "b", on_request=lambda it, _: it.rank.awake.clear())
     world.callback(engine.ranks[0].awake.set)

@@ -53,7 +53,7 @@ def test_a_request_that_was_sent_to_a_home_which_is_cut_off_counts_once(world):
     promise(left() >= before - 2)
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_a_router_that_stood_still_past_a_streams_deadline_takes_it_to_another_home(world, pool):
     world.start("ab", worker=["--decode-tokens-per-s=1"])
     prompt, seen = prompt_at(world["a"], "b"), []

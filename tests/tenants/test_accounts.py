@@ -188,7 +188,7 @@ def test_usage_outlasts_two_routers_that_die_together(nodes):
     assert statuses(survivor) == {429}
 
 
-@pytest.mark.parametrize("seconds", [1, 3, pytest.param(30, marks=pytest.mark.long)])
+@pytest.mark.parametrize("seconds", [1, 3, pytest.param(30, marks=pytest.mark.lasting)])
 def test_a_router_that_wakes_knows_what_was_used_meanwhile(nodes, seconds):
     awake, *_, sleeper = limited(nodes, 4)
     with ThreadPoolExecutor(1) as pool:

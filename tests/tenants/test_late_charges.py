@@ -61,7 +61,7 @@ def test_a_short_prompt_is_no_hit_although_a_worker_that_never_reported_saved_it
     promise(cached_tokens(answer.result()) == 0, answer.result().body)
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_an_answer_that_lasts_over_a_minute_still_counts_against_the_output_limit(nodes, pool):
     """The long answer gives half of the limit in each minute."""
     nodes.list_tenants(acme="output_tokens_per_minute = 6000")

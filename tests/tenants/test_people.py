@@ -377,7 +377,7 @@ def test_a_person_keeps_name_and_budget_in_another_cell(world, signer, noon):
     assert status(world["a"], signer.token("bob", exp=noon)) == 200
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_a_budget_outlasts_a_minute_and_the_cell_where_it_was_spent(world, noon):
     in_cells(world, f"keys = [{named('ann')}]\neach_person.requests_per_day = 10")
     assert {send(world["b"], "sk-ann", prompt_of(it, 200)).status for it in range(10)} == {200}
