@@ -20,8 +20,9 @@ class Distance:
         nodes.callback(self.loop.call_soon_threadsafe, self.is_over.set)
 
     def proxy(self, target):
-        """Gives an `address` before `target`, and a `delay` to set, in seconds each way."""
-        proxy = SimpleNamespace(address=self.nodes.address(), target=target, delay=0)
+        """Gives an `address` before `target`, a `delay` to set, in seconds each way, and the bytes
+        that it has `carried`."""
+        proxy = SimpleNamespace(address=self.nodes.address(), target=target, delay=0, carried=0)
 
         def accept(*near):
             self.links.append(asyncio.create_task(serve(proxy, *near)))
@@ -49,6 +50,7 @@ async def carry(proxy, source, sink):
     async def take():
         with contextlib.suppress(OSError):
             while data := await source.read(1 << 16):
+                proxy.carried += len(data)
                 under_way.put_nowait((now() + proxy.delay, data))
         under_way.put_nowait((now() + proxy.delay, b""))
 

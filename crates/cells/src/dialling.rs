@@ -51,7 +51,8 @@ impl Cells {
         self.directory.check_cell(&cell, receiver.peer().foreign)?;
         let link = Link::new(sender, ledger, &outline);
         link.send(ToCell::Hot(self.heat.lock().all(clock::now())));
-        link.sender.send_parts(self.minutes().map(|it| ToRouter::Cell(ToCell::Minute(it))));
+        let minutes = self.directory.quotas.replicas().into_iter();
+        link.sender.send_parts(minutes.map(|it| ToRouter::Cell(ToCell::Minute(it))));
         link.probe(clock::now());
         self.state.lock().dialled.insert(address.clone(), Some(link.clone()));
         self.read(address, &link, receiver).await;

@@ -171,6 +171,7 @@ impl Cells {
             tokio::spawn(cells.clone().keep_view());
             tokio::spawn(cells.clone().keep_copying());
             tokio::spawn(cells.clone().keep_saved());
+            tokio::spawn(cells.clone().keep_sharing_usage());
             tokio::spawn(cells.keep_telling_minutes());
         });
     }

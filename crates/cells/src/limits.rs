@@ -1,23 +1,29 @@
 //! Holds tenants to their limits across cells, by the rules of [`Shares`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::Time;
-use quillpath_core::quota::{Amounts, Arbiter, Limits, Measure, Replica, Used, Verdict};
+use quillpath_core::quota::{
+    Amounts, Arbiter, Limits, Measure, Replica, Used, Verdict, Version, Walk,
+};
 use quillpath_core::wire::{CellUsage, Incarnation, ToCell, ToRouter};
 use quillpath_directory::quota::Decision;
 use quillpath_node::link::Frame;
 use quillpath_node::{clock, mint};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::policy::shares::Shares;
-use crate::{Cells, SILENCE};
+use crate::{Cells, SILENCE, TICK};
 
 /// So many tenants' counts fit in any message.
 const MOST_TENANTS: usize = 16_384;
+/// So many accounts are looked at in one go.
+const PAGE: usize = 256;
 /// Cells that reach for the same room all step back. Each tries so often, for at most so long.
 const TRIES: u32 = 4;
 const TRYING_TIME: Duration = Duration::from_secs(1);
@@ -183,37 +189,25 @@ impl Cells {
     }
 
     pub(crate) async fn keep_telling_minutes(self: Arc<Self>) {
-        let mut told = None;
+        let (quotas, mut untold) = (&self.directory.quotas, Version::default());
         loop {
             sleep(MINUTE_INTERVAL).await;
-            let own = self.directory.quotas.with_usage(|it, me| it.replica(clock::now(), me));
-            // Even those that are silent, since nothing is told twice.
-            let links = Vec::from_iter(self.state.lock().dialled.values().flatten().cloned());
-            for part in own.iter().flat_map(|it| it.news_for(told.as_ref()).parts()) {
-                if let Ok(frame) = Frame::new(&ToRouter::Cell(ToCell::Minute(part))) {
+            while let Some(news) =
+                quotas.with_usage(|it, me| it.page(clock::now(), me, &mut untold))
+            {
+                // Even those that are silent, since nothing is told twice.
+                let links = Vec::from_iter(self.state.lock().dialled.values().flatten().cloned());
+                if let Ok(frame) = Frame::new(&ToRouter::Cell(ToCell::Minute(news))) {
                     links.iter().for_each(|link| _ = link.sender.send_frame(&frame));
                 }
+                yield_now().await;
             }
-            told = own;
         }
     }
 
-    /// This whole cell's, for a router that has just been linked to.
-    pub(crate) fn minutes(&self) -> impl DoubleEndedIterator<Item = Replica> + use<> {
-        let replicas = self.directory.quotas.with_usage(|it, _| it.replicas(clock::now()));
-        replicas.into_iter().flat_map(Replica::parts)
-    }
-
-    pub(crate) fn minutes_from(
-        &self,
-        cell: &str,
-    ) -> impl DoubleEndedIterator<Item = Replica> + use<> {
-        self.accounts
-            .shares
-            .lock()
-            .minute_in(clock::now(), cell)
-            .into_iter()
-            .flat_map(Replica::parts)
+    pub(crate) fn minutes_from(&self, cell: &str) -> Vec<Replica> {
+        let (shares, mut walk) = (&self.accounts.shares, Walk::default());
+        std::iter::from_fn(|| shares.lock().minute_in(clock::now(), cell, &mut walk)).collect()
     }
 
     pub(crate) fn hear_minute(&self, cell: &Arc<str>, replica: Replica) {
@@ -226,15 +220,35 @@ impl Cells {
         self.accounts.shares.lock().pass_on(clock::now(), question)
     }
 
-    /// Tells the other cells what has changed, in the background.
-    pub(crate) fn share_usage(self: &Arc<Self>) {
-        let quotas = &self.directory.quotas;
-        let own = quotas.used_by(&quotas.tenants()).into_iter().collect();
-        let due = self.accounts.shares.lock().due(clock::now(), own);
-        for tenants in due.chunks(MOST_TENANTS) {
-            tokio::spawn(self.clone().exchange(tenants.to_vec()));
+    /// Tells the other cells what has changed. Requests are decided between the pages of accounts.
+    pub(crate) async fn keep_sharing_usage(self: Arc<Self>) {
+        let shares = &self.accounts.shares;
+        loop {
+            let mut page = self.accounts_after("");
+            while let Some(last) = page.last().cloned() {
+                let (own, now) = (self.directory.quotas.used_by(&page), clock::now());
+                let due = own.into_iter().filter(|it| shares.lock().is_due(now, &it.0, it.1));
+                let due = Vec::from_iter(due.map(|it| it.0));
+                if !due.is_empty() {
+                    tokio::spawn(self.clone().exchange(due));
+                }
+                yield_now().await;
+                page = self.accounts_after(&last);
+            }
+            while shares.lock().sweep(clock::now()) {
+                yield_now().await;
+            }
+            self.accounts.urgent.lock().retain(|_, turn| Arc::strong_count(turn) > 1);
+            sleep(TICK).await;
         }
-        self.accounts.urgent.lock().retain(|_, turn| Arc::strong_count(turn) > 1);
+    }
+
+    /// The next page of the accounts that are known in this cell or from another.
+    fn accounts_after(&self, last: &str) -> Vec<Arc<str>> {
+        let own = self.directory.quotas.with_usage(|it, _| it.accounts_after(last, PAGE));
+        let mut accounts = BTreeSet::from_iter(own);
+        accounts.extend(self.accounts.shares.lock().accounts_after(last).take(PAGE).cloned());
+        accounts.into_iter().take(PAGE).collect()
     }
 
     pub(crate) fn hear_usage(&self, theirs: &CellUsage) {
@@ -250,8 +264,10 @@ impl Cells {
 
     /// For a router that has just linked. It hears of any further tenants within a second.
     pub(crate) fn all_usage(&self) -> CellUsage {
-        let tenants = self.directory.quotas.tenants();
-        self.usage_of(&tenants[..tenants.len().min(MOST_TENANTS)])
+        let after =
+            |last: &str| self.directory.quotas.with_usage(|it, _| it.accounts_after(last, PAGE));
+        let pages = std::iter::successors(Some(after("")), |page| Some(after(page.last()?)));
+        self.usage_of(&Vec::from_iter(pages.flatten().take(MOST_TENANTS)))
     }
 
     fn usage_of(&self, tenants: &[Arc<str>]) -> CellUsage {

@@ -92,7 +92,9 @@ impl Cells {
         caller.send_ledger(lacking);
         caller.send(FromCell::Usage(None, self.all_usage().into()));
         caller.sender.send_parts(
-            self.minutes_from(&router.cell).map(|it| FromRouter::Cell(FromCell::Minute(it))),
+            self.minutes_from(&router.cell)
+                .into_iter()
+                .map(|it| FromRouter::Cell(FromCell::Minute(it))),
         );
         let mut their_clock = FarClock::default();
         while let Ok(Some(ToRouter::Cell(message))) = timeout(STALL_LIMIT, receiver.recv()).await {

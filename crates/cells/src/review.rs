@@ -210,7 +210,6 @@ impl Cells {
             self.changed.notify_one();
             self.enrol();
             self.record_lots();
-            self.share_usage();
             self.log_changes();
             sleep(TICK).await;
         }

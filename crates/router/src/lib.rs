@@ -102,6 +102,8 @@ pub async fn run(args: Args) -> Result<()> {
         metrics.clone(),
         &mut registry,
     ));
+    let quotas = directory.quotas.clone();
+    let usage_file = Some(quotas.restore(data)?);
     directory.start(network.clone(), dispatcher.workers()).await?;
     if let Some(cells) = &cells {
         let dispatcher = dispatcher.clone();
@@ -110,8 +112,6 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let members = directory.clone();
     let peers = move || (members.routers(), members.is_ready());
-    let quotas = directory.quotas.clone();
-    let usage_file = Some(quotas.restore(data)?);
     tokio::spawn(quotas.clone().link(network.clone(), peers));
 
     let monitor = Monitor::new(

@@ -7,13 +7,14 @@
 //!
 //! Less often they tell when it was used, so that a count expires even if its cell is lost.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::quota::{Arbiter, Limits, Measure, Replica, Scope, Used};
+use quillpath_core::quota::{Arbiter, Limits, Measure, Replica, Scope, Used, Walk};
 use quillpath_core::wire::{CellUsage, Incarnation};
 
 /// A count that has not changed is told again this often.
@@ -25,7 +26,7 @@ const WINDOW: Duration = Duration::from_secs(61);
 #[derive(Default)]
 pub struct Shares {
     serial: u64,
-    tenants: HashMap<Arc<str>, Account>,
+    tenants: BTreeMap<Arc<str>, Account>,
     /// By cell.
     minutes: HashMap<Arc<str>, Arbiter>,
 }
@@ -98,9 +99,9 @@ impl Shares {
         }
     }
 
-    /// All that a `cell` has told of its last minute.
-    pub fn minute_in(&self, now: Time, cell: &str) -> Vec<Replica> {
-        self.minutes.get(cell).map(|it| it.replicas(now)).unwrap_or_default()
+    /// The next page of all that a `cell` has told of its last minute.
+    pub fn minute_in(&self, now: Time, cell: &str, walk: &mut Walk) -> Option<Replica> {
+        self.minutes.get(cell)?.walk(now, walk)
     }
 
     /// All that cells have told of a tenant's last minute.
@@ -163,23 +164,29 @@ impl Shares {
         })
     }
 
-    /// The tenants that the others should hear of now, given all that this cell has used.
-    pub fn due(&mut self, now: Time, mut own: HashMap<Arc<str>, Used>) -> Vec<Arc<str>> {
-        let mut due = Vec::new();
-        self.minutes.values_mut().for_each(|it| it.sweep(now));
-        self.tenants.retain(|tenant, account| {
-            let (used, told) = (own.remove(tenant).unwrap_or_default(), account.last_told());
-            // People are many and days are long, so those counts are mostly told only as they change.
-            let is_repeated = used[Measure::OpenRequests as usize] > 0
-                || used != Used::default() && Scope::of(tenant) == Scope::TENANTS_MINUTE;
-            if used != told || is_repeated && now - account.told_at >= REFRESH {
-                due.push(tenant.clone());
-            }
-            account.heard.retain(|it| now - it.at < WINDOW);
-            told != Used::default() || !account.heard.is_empty() || !account.under_way.is_empty()
-        });
-        due.extend(own.into_iter().filter(|it| it.1 != Used::default()).map(|it| it.0));
-        due
+    /// Frees some of the other cells' usage that has expired. Says whether there may be more.
+    pub fn sweep(&mut self, now: Time) -> bool {
+        self.minutes.values_mut().any(|it| it.sweep(now))
+    }
+
+    /// The accounts that follow one by name, of those that have been told or heard of.
+    pub fn accounts_after(&self, account: &str) -> impl Iterator<Item = &Arc<str>> {
+        self.tenants.range::<str, _>((Excluded(account), Unbounded)).map(|it| it.0)
+    }
+
+    /// Whether the others should hear of a tenant now, given what this cell has `used`.
+    pub fn is_due(&mut self, now: Time, tenant: &str, used: Used) -> bool {
+        let Some(account) = self.tenants.get_mut(tenant) else { return used != Used::default() };
+        let told = account.last_told();
+        // People are many and days are long, so those counts are mostly told only as they change.
+        let is_repeated = used[Measure::OpenRequests as usize] > 0
+            || used != Used::default() && Scope::of(tenant) == Scope::TENANTS_MINUTE;
+        let is_due = used != told || is_repeated && now - account.told_at >= REFRESH;
+        account.heard.retain(|it| now - it.at < WINDOW);
+        if told == Used::default() && account.heard.is_empty() && account.under_way.is_empty() {
+            self.tenants.remove(tenant);
+        }
+        is_due
     }
 
     /// Numbers counts that go to all other cells, and will be [acknowledged](Self::acknowledge).

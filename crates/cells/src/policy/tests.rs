@@ -327,7 +327,7 @@ fn a_refund_in_another_cell_is_not_taken_for_expiry_too() {
         theirs.handle(now, router, Call::Change(tenant.clone(), Version(serial), change));
         let (tenants, unlinked) = (vec![(tenant.clone(), [used, 0, 0, 0])], Vec::new());
         shares.hear(now, &CellUsage { cell: cell.clone(), router, serial, tenants, unlinked });
-        shares.hear_minute(now, &cell, theirs.replica(now, router).unwrap());
+        shares.hear_minute(now, &cell, theirs.page(now, router, &mut Version(0)).unwrap());
         assert_eq!(shares.elsewhere(now, &tenant)[0], used);
     }
     assert_eq!(shares.elsewhere(at(63), &tenant)[0], 0);

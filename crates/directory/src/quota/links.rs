@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quillpath_core::Time;
-use quillpath_core::quota::{Call, Replica, Reply};
+use quillpath_core::quota::{Call, Lesson, Reply, Wants};
 use quillpath_core::wire::{FromRouter, Incarnation, ToRouter};
+use tokio::task::yield_now;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::teaching::Pupil;
 use super::{Caller, FAR_INFORMING_TIME, INFORMING_TIME, LinkId, Peer, Quotas, SILENCE, State};
 use crate::trunks::last_beat;
 use quillpath_node::clock;
@@ -17,6 +19,7 @@ use quillpath_node::link::{Network, Receiver, Sender};
 
 /// How often a router looks for peers and greets them. All greet at once, to share their wake-ups.
 const TICK: Duration = Duration::from_millis(250);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Quotas {
     /// Keeps a link to each address that `routers` gives. It says too whether they are all known.
@@ -25,6 +28,7 @@ impl Quotas {
         network: Network,
         routers: impl Fn() -> (Vec<Arc<str>>, bool),
     ) -> ! {
+        let _sweeping = AbortOnDropHandle::new(tokio::spawn(self.clone().keep_sweeping()));
         let mut dialling: HashMap<Arc<str>, AbortOnDropHandle<_>> = HashMap::default();
         loop {
             dialling.retain(|_, task| !task.is_finished());
@@ -39,6 +43,15 @@ impl Quotas {
                 });
             }
             sleep(TICK).await;
+        }
+    }
+
+    async fn keep_sweeping(self: Arc<Self>) {
+        loop {
+            while self.with_usage(|it, _| it.sweep(clock::now())) {
+                yield_now().await;
+            }
+            sleep(SWEEP_INTERVAL).await;
         }
     }
 
@@ -65,13 +78,10 @@ impl Quotas {
             match message {
                 Some(FromRouter::Quota(Reply::Verdict(id, verdict))) => self.heard(id, verdict),
                 Some(FromRouter::Quota(Reply::Receipt(id))) => {
-                    self.state.lock().receipts.remove(&id);
+                    self.state.lock().has_receipt(link, id);
                 }
-                Some(FromRouter::Quota(Reply::Hello { router, is_informed, woke_at })) => {
-                    let (sender, heard_at, is_passed_over) = (sender.clone(), clock::now(), false);
-                    let peer =
-                        Peer { router, sender, heard_at, is_informed, woke_at, is_passed_over };
-                    self.state.lock().greeted(link, peer);
+                Some(FromRouter::Quota(Reply::Hello { router, is_informed, woke_at, wants })) => {
+                    self.state.lock().greeted(link, &sender, router, is_informed, woke_at, wants);
                 }
                 _ => break,
             }
@@ -102,11 +112,6 @@ impl Quotas {
         if state.callers.get(&from).is_some_and(|it| it.link == link) {
             state.callers.remove(&from);
             state.arbiter.left(from);
-            // Its last changes may not have reached everyone.
-            let replica = state.arbiter.replica(clock::now(), from);
-            for replica in replica.into_iter().flat_map(Replica::parts) {
-                state.call_others(Call::Replica(replica));
-            }
         }
     }
 
@@ -128,20 +133,21 @@ impl Quotas {
         let woke_at = state.note_running();
         state.callers.get(&from).filter(|it| it.link == link)?;
         let is_informed = state.is_informed();
-        let hello = Reply::Hello { router: state.me, is_informed, woke_at };
+        let hello = || {
+            let wants = Some(state.arbiter.wants_from(from));
+            Reply::Hello { router: state.me, is_informed, woke_at, wants }
+        };
         let (reply, asked) = match &call {
-            Call::Ask { .. } if !is_informed => return Some(Some(hello)),
+            Call::Ask { .. } if !is_informed => return Some(Some(hello())),
             Call::Ask { id, .. } => (None, Some(*id)),
-            Call::Hello(..) => (Some(hello), None),
+            Call::Hello(..) => (Some(hello()), None),
             &Call::Receipt(id) => (Some(Reply::Receipt(id)), None),
-            // Nobody knows this router's usage better than it does.
-            Call::Replica(replica) if replica.router == state.me => return Some(None),
             &Call::Informed(informed_to) => {
                 state.callers.get_mut(&from)?.informed_to = informed_to;
                 state.review_informing();
                 (None, None)
             }
-            Call::Replica(_) | Call::Change(..) => (None, None),
+            Call::Replica(..) | Call::Change(..) => (None, None),
         };
         let verdict = asked.zip(state.arbiter.handle(clock::now(), from, call));
         Some(verdict.map(|(id, verdict)| Reply::Verdict(id, verdict)).or(reply))
@@ -179,16 +185,23 @@ impl State {
         link
     }
 
-    fn greeted(&mut self, link: LinkId, peer: Peer) {
-        let Peer { is_informed, woke_at, .. } = peer;
+    fn greeted(
+        &mut self,
+        link: LinkId,
+        sender: &Sender<ToRouter>,
+        router: Incarnation,
+        is_informed: bool,
+        woke_at: Time,
+        wants: Option<Wants>,
+    ) {
         self.ungreeted.remove(&link);
-        if self.peers.insert(link, peer).is_none_or(|before| before.woke_at != woke_at) {
-            for replica in self.arbiter.replicas(clock::now()).into_iter().flat_map(Replica::parts)
-            {
-                self.call(link, Call::Replica(replica));
-            }
-            self.call(link, Call::Informed(woke_at));
-        }
+        let new = || Pupil::new(Lesson::new(&self.arbiter, self.me, wants.as_ref()));
+        let mut pupil = self.peers.remove(&link).map_or_else(new, |it| it.pupil);
+        pupil.greets(woke_at, wants);
+        let (sender, heard_at, is_passed_over) = (sender.clone(), clock::now(), false);
+        self.peers
+            .insert(link, Peer { router, sender, heard_at, is_informed, pupil, is_passed_over });
+        self.teach(link);
         if !is_informed {
             self.withdraw_questions(link);
         }

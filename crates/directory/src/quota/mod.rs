@@ -2,24 +2,26 @@
 
 mod links;
 mod saved;
+mod teaching;
 mod unsent;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use quillpath_core::DEADLINE;
 use quillpath_core::Time;
 use quillpath_core::quota::{
-    Amounts, Arbiter, Call, Change, Limits, Measure, Period, RequestId, Scope, Second, Used,
-    Verdict, Version, rank,
+    Amounts, Arbiter, Call, Change, Limits, Measure, Period, Replica, RequestId, Scope, Second,
+    Used, Verdict, Version, Walk, rank,
 };
 use quillpath_core::wire::{Incarnation, ToRouter};
 use quillpath_routing::MOST_AGEING;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use self::teaching::Pupil;
 use self::unsent::{Progress, Unsent};
 use quillpath_node::ledger::unix_time;
 use quillpath_node::link::Sender;
@@ -53,7 +55,7 @@ pub struct Quotas {
     state: Mutex<State>,
 }
 
-/// Names one link, so that a router which is reached again is sent all usage again.
+/// Names one link, so that a router which is reached again is sent what it has missed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct LinkId(u64);
 
@@ -95,7 +97,7 @@ struct Peer {
     sender: Sender<ToRouter>,
     heard_at: Time,
     is_informed: bool,
-    woke_at: Time,
+    pupil: Pupil,
     /// Until its next greeting.
     is_passed_over: bool,
 }
@@ -178,6 +180,7 @@ impl Quotas {
             awake_at: clock::now(),
         };
         state.keep_house();
+        state.call_itself(Call::Informed(state.woke_at));
         Arc::new(Self { state: state.into() })
     }
 
@@ -191,9 +194,10 @@ impl Quotas {
         self.ask_beside(account, limits, estimate, Used::default()).await
     }
 
-    /// Every account that has lately used something.
-    pub fn tenants(&self) -> Vec<Arc<str>> {
-        self.state.lock().arbiter.tenants().into_iter().cloned().collect()
+    /// All the usage that is known here. Requests are decided between its pages.
+    pub fn replicas(&self) -> Vec<Replica> {
+        let mut walk = Walk::default();
+        std::iter::from_fn(|| self.with_usage(|it, _| it.walk(clock::now(), &mut walk))).collect()
     }
 
     pub fn used_by(&self, accounts: &[Arc<str>]) -> Vec<(Arc<str>, Used)> {
@@ -203,9 +207,13 @@ impl Quotas {
     }
 
     /// Lends out all the usage that is known here, with the name of this router's part of it.
+    /// Requests wait meanwhile, and those that waited go first afterwards.
     pub fn with_usage<T>(&self, work: impl FnOnce(&mut Arbiter, Incarnation) -> T) -> T {
-        let State { arbiter, me, .. } = &mut *self.state.lock();
-        work(arbiter, *me)
+        let mut state = self.state.lock();
+        let me = state.me;
+        let outcome = work(&mut state.arbiter, me);
+        MutexGuard::unlock_fair(state);
+        outcome
     }
 
     /// As [`ask`](Self::ask), for a tenant that has used so much in other cells.
@@ -337,13 +345,11 @@ impl State {
         self.arbiter.handle(clock::now(), self.me, call)
     }
 
-    /// Frees what no longer counts.
     fn keep_house(&mut self) {
         self.call_itself(Call::Hello(self.me, clock::now()));
         for (tenant, change) in self.unsent.move_to(Second::of(clock::now())) {
             self.change(&tenant, change);
         }
-        self.arbiter.sweep(clock::now());
         self.receipts.retain(|_, awaited| !awaited.is_closed());
     }
 

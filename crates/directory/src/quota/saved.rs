@@ -1,11 +1,12 @@
 //! Keeps the usage that still counts on disk, for when no other router has it.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use quillpath_core::Time;
-use quillpath_core::quota::Replica;
+use quillpath_core::quota::{Replica, Wants};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -13,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Quotas;
 use quillpath_node::clock;
 use quillpath_node::ledger::unix_time;
-use quillpath_node::state::StateFile;
+use quillpath_node::state::{StateFile, on_own_thread};
 
 const FILE: &str = "usage.json";
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +30,9 @@ struct Saved {
     #[serde(default)]
     boot: Option<(String, Time)>,
     replicas: Vec<Replica>,
+    /// What they may lack.
+    #[serde(default)]
+    wants: Wants,
 }
 
 impl Saved {
@@ -47,7 +51,8 @@ fn boot() -> Option<(String, Time)> {
 pub struct UsageFile(StateFile);
 
 impl Quotas {
-    /// Takes in what was saved in `folder`.
+    /// Takes in what was saved in `folder`. No router may have linked yet, as this would not
+    /// take its counts from a file.
     pub fn restore(&self, folder: &Path) -> Result<UsageFile> {
         let file = StateFile::new(folder, FILE);
         file.set_aside_if_damaged()?;
@@ -56,11 +61,18 @@ impl Quotas {
         for replica in saved.replicas {
             self.state.lock().arbiter.take_in(clock::now(), replica.aged(age));
         }
+        self.state.lock().arbiter.has_copy(&saved.wants);
         Ok(UsageFile(file))
     }
 
+    fn save(&self, file: &StateFile) -> Result<()> {
+        let wants = self.state.lock().arbiter.wants_of_copy();
+        let replicas = self.replicas();
+        file.save(&Saved { unix_time: unix_time(), boot: boot(), replicas, wants })
+    }
+
     /// Saves the usage regularly while `work` runs, and once more when it has ended.
-    pub async fn saving(&self, file: Option<UsageFile>, work: impl Future<Output = ()>) {
+    pub async fn saving(self: &Arc<Self>, file: Option<UsageFile>, work: impl Future<Output = ()>) {
         let Some(UsageFile(file)) = file else { return work.await };
         let ended = CancellationToken::new();
         let working = async {
@@ -72,12 +84,12 @@ impl Quotas {
             let (mut is_failing, mut saved_mark) = (false, 0);
             loop {
                 let (is_last, began) = (ended.is_cancelled(), Instant::now());
-                let mark = self.state.lock().arbiter.mark();
+                let mark = self.state.lock().arbiter.changes();
                 // What the file has expires by itself, and a day's usage is there all night.
                 if mark != 0 && (mark != saved_mark || is_failing || is_last) {
-                    let replicas = self.state.lock().arbiter.replicas(clock::now());
-                    let saved = Saved { unix_time: unix_time(), boot: boot(), replicas };
-                    let outcome = file.save_in_background(saved).await;
+                    let (quotas, file) = (self.clone(), file.clone());
+                    let saved = on_own_thread(move || quotas.save(&file)).await;
+                    let outcome = saved.map_err(Into::into).flatten();
                     if let (Err(error), false) = (&outcome, is_failing) {
                         tracing::error!("a restart may forget tenants' usage: {error:#}");
                     }
