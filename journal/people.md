@@ -28,12 +28,12 @@ A verified token is remembered under its SHA-256, with only that item's hash and
 
 | Question | Choice |
 |---|---|
-| When to fetch | Every minute, and for a key id that is unknown |
+| When to fetch | Every 30 s, and for a key id that is unknown |
 | Anyone can make up key ids | A pause in which unknown ids are refused lets a stranger keep a real new key out. So each such token waits for a fetch that began after it came, and fetches are a second apart |
 | An unknown key during an outage | 503, since the router cannot tell. A bad signature under a known key is always a 401 |
-| A restart during an outage | The keys are saved. They may have been withdrawn, so the provider is tried first, for 3 s |
+| A restart during an outage | The keys are saved. They may have been withdrawn, so the provider is tried first, [for up to 20 s](bugs/slow_provider_locks_people_out.md) |
 | For how long | A day. Tokens from before the outage have mostly expired by then |
-| A set with no keys | An outage, or one bad reply would lock everyone out |
+| A set with no keys | At first an outage, or one bad reply would lock everyone out. [Now an answer](bugs/only_key_outlasts_withdrawal.md) |
 | Leeway | None on `exp`, and a minute on `nbf` |
 
 The library is `jsonwebtoken`, on the `aws-lc` that TLS already uses. The tests sign in at npm's `oidc-provider`, by its login form, with four algorithms. A small signer makes the tokens that no provider would.

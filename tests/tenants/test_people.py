@@ -248,15 +248,19 @@ def test_unknown_keys_neither_flood_the_provider_nor_keep_a_new_key_out(nodes, s
     eventually(lambda: status(router, old) == 401, "the withdrawn key's end")
 
 
-@pytest.mark.parametrize("outage", ["errors", "hangs", "lists no key"])
+@pytest.mark.parametrize("outage", ["errors", "hangs", "sends no list"])
 def test_an_outage_locks_nobody_out_and_lets_nobody_in_across_a_restart(nodes, signer, outage):
     router, second = serve(nodes, acme=f"keys = [{signer.rule()}, 'sk-a']"), signer.key("second")
     assert status(router, signer.token()) == 200
     signer.is_down = outage == "errors"
-    signer.published = [] if outage == "lists no key" else signer.published
+    signer.published = None if outage == "sends no list" else signer.published
     if outage == "hangs":
         signer.awake.clear()
     router.restart(how=signal.SIGKILL), nodes.ready()
+    if outage == "hangs":
+        # It may only be slow, and have withdrawn the saved keys.
+        assert status(router, signer.token()) == 503
+        eventually(lambda: metric(router, "unreached_providers"), "the router to give up")
     keys = [signer.token("bob"), "sk-a", signer.token(key="second", kid="first")]
     assert [status(router, it) for it in [*keys, signer.token(key="second")]] == [
         200,

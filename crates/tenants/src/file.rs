@@ -1,7 +1,7 @@
 //! The tenants file.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::path::Path;
@@ -89,6 +89,12 @@ impl Listing {
         self.rules.values().flatten().any(|rule| rule.key == *key)
     }
 
+    /// Each provider's rules, in the order in which a token is tried against them.
+    pub fn rules_in_order(&self) -> Vec<KeyHash> {
+        let by_issuer = BTreeMap::from_iter(&self.rules);
+        by_issuer.into_values().flatten().map(|rule| rule.key).collect()
+    }
+
     pub fn keys_of(&self, name: &str) -> impl Iterator<Item = KeyHash> {
         self.keys.iter().filter(move |it| **it.1 == *name).map(|it| *it.0)
     }
@@ -101,7 +107,9 @@ impl Listing {
     /// Whether `text` would give one of its keys away.
     pub fn has_key_in(&self, text: &str) -> bool {
         let lengths = self.key_lengths.range(TELLING_KEY_BYTES.min(text.len())..=text.len());
-        let mut parts = lengths.flat_map(|&length| text.as_bytes().windows(length));
+        let parts = lengths.flat_map(|&length| text.as_bytes().windows(length));
+        // The length of a key that the file has only as a hash is not known.
+        let mut parts = parts.chain([text.as_bytes()]);
         parts.any(|part| self.keys.contains_key(&hash(part)))
     }
 
@@ -220,7 +228,7 @@ fn listing(bytes: &[u8]) -> Result<Listing, Fault> {
 
 /// Ranges that can be parsed one by one. The parser takes 15 times a text's size, and is much quicker
 /// while that fits a cache. An entry that lacks a heading of its own could clash with another part.
-fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> {
+pub(super) fn parts(text: &str, sections: &[(Range<usize>, Section)]) -> Vec<Range<usize>> {
     let stands_alone = |(range, _): &(Range<usize>, Section)| {
         let mut lines = text[range.clone()].trim_start_matches('\u{feff}').lines().map(str::trim);
         lines.find(|it| !it.is_empty() && !it.starts_with('#')).is_none_or(|it| {

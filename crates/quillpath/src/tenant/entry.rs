@@ -3,7 +3,9 @@
 use quillpath_core::{Fingerprint, KeyHash, TenantId};
 use quillpath_tenants::file::hash;
 use quillpath_tenants::key::{SHA256, hash_of_item};
-use toml_edit::{Array, ArrayOfTables, InlineTable, Item, RawString, TableLike, Value, value};
+use toml_edit::{
+    Array, ArrayOfTables, InlineTable, Item, RawString, Table, TableLike, Value, value,
+};
 
 /// So much of a key's hash stands for it in `outgoing`.
 const MARK_BYTES: usize = 8;
@@ -16,6 +18,10 @@ pub struct Entry<'a> {
 impl<'a> Entry<'a> {
     /// `None` unless `settings` is a table with a list of keys.
     pub fn new(name: &'a str, settings: &'a mut Item) -> Option<Self> {
+        // An entry with no heading may gain one, which would be printed after some other table.
+        if let Some(table) = settings.as_table_mut() {
+            table.set_position(table.position().or_else(|| first_position(table)));
+        }
         let settings = settings.as_table_like_mut()?;
         let keys = settings.get("keys")?;
         (keys.is_array() || keys.is_array_of_tables()).then_some(Self { name, settings })
@@ -130,6 +136,14 @@ impl<'a> Entry<'a> {
         }
         self.settings.insert(setting, new.into());
     }
+}
+
+/// Where the first heading of `table`, or of one within it, is in the file.
+fn first_position(table: &Table) -> Option<isize> {
+    let inner = table.iter().flat_map(|(_, item)| {
+        item.as_table().into_iter().chain(item.as_array_of_tables().into_iter().flatten())
+    });
+    inner.filter_map(first_position).chain(table.position()).min()
 }
 
 /// Each key has a line, below the comments that were around it.

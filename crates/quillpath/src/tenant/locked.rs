@@ -1,5 +1,6 @@
 //! Replaces a tenants file whole, one command at a time.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
@@ -7,7 +8,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quillpath_core::Term;
+use quillpath_core::{KeyHash, Term};
 use quillpath_tenants::ensure_one_name;
 use quillpath_tenants::file::{self, Listing, Settings};
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
@@ -25,6 +26,8 @@ pub struct LockedFile {
     file: File,
     pub text: String,
     pub listing: Listing,
+    /// A token goes by the first of these that it fits, so no edit may change their order.
+    rules: Vec<KeyHash>,
 }
 
 impl LockedFile {
@@ -40,7 +43,8 @@ impl LockedFile {
         let (real, file, bytes) = lock(path)
             .with_context(|| format!("cannot use the tenants file {}", path.display()))?;
         let listing = file::parse(path, Ok(bytes.clone()))?;
-        Ok(Self { path: real, file, text: String::from_utf8(bytes)?, listing })
+        let rules = listing.rules_in_order();
+        Ok(Self { path: real, file, text: String::from_utf8(bytes)?, listing, rules })
     }
 
     pub fn tenant(&self, name: &str) -> Result<&Settings> {
@@ -85,7 +89,14 @@ impl LockedFile {
     /// Fails unless the file could be replaced by `text`.
     pub fn draft(&self, text: &str) -> Result<Draft> {
         ensure_one_name(&self.path)?;
-        file::parse(&self.path, Ok(text.into())).context("the edit would spoil the file")?;
+        let new = file::parse(&self.path, Ok(text.into()));
+        let rules = new.context("the edit would spoil the file")?.rules_in_order();
+        let kept = HashSet::<_>::from_iter(&rules);
+        ensure!(
+            self.rules.iter().filter(|it| kept.contains(it)).eq(&rules),
+            "the edit would change the order of providers, and so whose a token is. First put each \
+             tenant's tables together, below its [tenants.NAME]"
+        );
         self.write(self.path.clone(), text)
     }
 

@@ -22,8 +22,9 @@ use quillpath_node::ledger::unix_time;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
-use self::provider::Provider;
+use self::provider::{Provider, Reading};
 pub use self::rule::Rule;
+use self::rule::UNVERIFIED;
 use crate::file::{Listing, hash};
 use crate::reading::READING_INTERVAL;
 use crate::{Tenants, Unserved};
@@ -50,7 +51,7 @@ pub struct Tokens {
 
 #[derive(Default)]
 struct Verified {
-    bearers: HashMap<KeyHash, Bearer>,
+    bearers: HashMap<KeyHash, (Bearer, Reading)>,
     /// Ends with each change of the rules or the signing keys. A check that spans one is not kept.
     era: u64,
 }
@@ -64,7 +65,9 @@ impl Verified {
 
 impl Tokens {
     pub fn known(&self, token: &KeyHash) -> Option<Bearer> {
-        self.verified.read().bearers.get(token).filter(|it| unix_time() < it.expiry).cloned()
+        let verified = self.verified.read();
+        let (bearer, reading) = verified.bearers.get(token)?;
+        (unix_time() < bearer.expiry && reading.is_recent()).then(|| bearer.clone())
     }
 
     pub fn forget(&self) {
@@ -128,7 +131,7 @@ impl Tenants {
             verified.bearers.clear();
         }
         if verified.era == era {
-            verified.bearers.insert(hash(token), bearer.clone());
+            verified.bearers.insert(hash(token), (bearer.clone(), provider.reading()));
         }
         Ok(bearer)
     }
@@ -142,9 +145,17 @@ impl Tenants {
         }
         let TokenData { header, claims } =
             insecure_decode::<Value>(token).or(Err(Unserved::BadToken("is not a signed JWT")))?;
+        if !is_for_signing_in(&header, &claims) {
+            return Err(Unserved::BadToken("is neither an access token nor an ID token"));
+        }
         let rules = claims["iss"].as_str().and_then(|it| listing.rules.get(it));
-        let rule = rules.into_iter().flatten().find(|rule| rule.fits(&claims));
-        let rule = rule.ok_or(Unserved::BadToken("has no tenant's issuer, audience and claims"))?;
+        let rules = || rules.into_iter().flatten();
+        let rule = rules().find(|rule| rule.fits(&claims)).ok_or_else(|| {
+            Unserved::BadToken(match rules().any(|rule| rule.matches(&claims)) {
+                true => UNVERIFIED,
+                false => "has no tenant's issuer, audience and claims",
+            })
+        })?;
         let expiry = claims["exp"].as_f64().and_then(|it| Duration::try_from_secs_f64(it).ok());
         let expiry = expiry.ok_or(Unserved::BadToken("has no expiry"))?;
         if expiry <= unix_time() {
@@ -153,6 +164,14 @@ impl Tenants {
         let person = rule.person(&claims).map_err(Unserved::BadToken)?;
         Ok((rule.issuer.clone(), header, Bearer { rule: rule.key, person, expiry }))
     }
+}
+
+/// A provider signs other things for the same audience, such as the news that a person has signed
+/// out. Those have a type of their own (RFC 8725, 3.11), or `events` (RFC 8417).
+fn is_for_signing_in(header: &Header, claims: &Value) -> bool {
+    let kind = header.typ.as_deref().unwrap_or_default().to_ascii_lowercase();
+    let purpose = kind.trim_start_matches("application/").split_once('+').map(|it| it.0);
+    matches!(purpose, None | Some("at" | "id" | "id_token")) && !claims["events"].is_object()
 }
 
 /// `None` if the token may be signed by a key that is newer than these.

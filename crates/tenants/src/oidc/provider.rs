@@ -13,19 +13,26 @@ use reqwest::{Client, Url};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use super::rule::is_loopback;
 use crate::file::hash;
 
-/// A key that the provider withdraws works for at most this long.
-const REFRESH: Duration = Duration::from_secs(60);
+/// No token is judged by an older attempt, so a withdrawn key works for at most this long.
+const LONGEST_USE: Duration = Duration::from_secs(60);
+/// The next attempt then ends within [`LONGEST_USE`], so that only a pause makes tokens wait.
+const REFRESH: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_secs(5);
 /// Anyone can send a token that names an unknown key, so the provider is asked no more often.
 const LEAST_GAP: Duration = Duration::from_secs(1);
-const FETCH_TIME: Duration = Duration::from_secs(3);
+/// A provider that has taken the connection may only be slow.
+const FETCH_TIME: Duration = Duration::from_secs(20);
+/// A timer that is later than this shows that the router stood still, and not the provider.
+const LATENESS: Duration = Duration::from_secs(2);
+const CONNECT_TIME: Duration = Duration::from_secs(4);
+const LOAD_TIME: Duration = Duration::from_secs(3);
 const WAIT: Duration = Duration::from_secs(5);
 const DISK_TIME: Duration = Duration::from_millis(500);
 const SAVE_INTERVAL: Duration = Duration::from_secs(3600);
@@ -47,6 +54,21 @@ pub struct Known {
     pub failure: Option<String>,
 }
 
+impl Known {
+    fn is_recent(&self) -> bool {
+        self.tried_at.is_some_and(|at| at.elapsed() < LONGEST_USE)
+    }
+}
+
+/// The last attempt to get a provider's keys, whenever it is looked at.
+pub struct Reading(watch::Receiver<Known>);
+
+impl Reading {
+    pub fn is_recent(&self) -> bool {
+        self.0.borrow().is_recent()
+    }
+}
+
 pub struct Provider {
     known: watch::Receiver<Known>,
     wanted: Arc<Notify>,
@@ -54,7 +76,7 @@ pub struct Provider {
 }
 
 impl Provider {
-    /// It calls `changed` after its keys have.
+    /// It calls `changed` as its keys do.
     pub fn start(
         issuer: Arc<str>,
         folder: Option<&Path>,
@@ -72,9 +94,13 @@ impl Provider {
         self.known.borrow().failure.clone()
     }
 
-    /// Saved keys may have been withdrawn, so they are used only once the provider has been tried.
+    pub fn reading(&self) -> Reading {
+        Reading(self.known.clone())
+    }
+
+    /// Keys from before a start or a pause may have been withdrawn, so the provider is tried first.
     pub async fn known(&self) -> Option<Known> {
-        self.when(|it| it.tried_at.is_some()).await
+        self.when(Known::is_recent).await
     }
 
     /// What the provider says after now. So other tokens cannot use up a new key's turn.
@@ -98,12 +124,15 @@ async fn refresh(
     changed: impl Fn(),
 ) {
     let own = file.clone();
-    let loading = timeout(FETCH_TIME, on_own_thread(move || own?.peek::<Keys>()));
+    let loading = timeout(LOAD_TIME, on_own_thread(move || own?.peek::<Keys>()));
     let mut saved = loading.await.ok().and_then(Result::ok).flatten().unwrap_or_default();
     let (mut keys, mut client) = (saved.clone(), None);
     loop {
         let began = Instant::now();
         let fetched = timeout(FETCH_TIME, fetch(&issuer, &mut client)).await;
+        if began.elapsed() > FETCH_TIME + LATENESS {
+            continue;
+        }
         let failure = match fetched.context("it does not answer").flatten() {
             Ok(list) => {
                 keys = Keys { list, fetched_at: unix_time() };
@@ -122,8 +151,13 @@ async fn refresh(
             }
         }
         let now = Known { keys: keys.clone(), tried_at: Some(began), failure: failure.clone() };
+        let is_changed = known.borrow().keys.list != keys.list;
+        if is_changed {
+            // Or the new attempt would vouch, for a moment, for tokens that the old keys passed.
+            changed();
+        }
         let before = known.send_replace(now);
-        if before.keys.list != keys.list {
+        if is_changed {
             changed();
             info!(keys = keys.list.len(), "has new signing keys of {issuer}");
         }
@@ -132,7 +166,7 @@ async fn refresh(
         }
         sleep_until(began + LEAST_GAP).await;
         let pause = if failure.is_some() { RETRY } else { REFRESH };
-        _ = timeout(pause - LEAST_GAP, wanted.notified()).await;
+        _ = timeout_at(began + pause, wanted.notified()).await;
     }
 }
 
@@ -145,6 +179,7 @@ async fn fetch(issuer: &str, client: &mut Option<Client>) -> Result<Arc<[Jwk]>> 
         None => {
             // An idle connection may have been dropped without a word since the last refresh.
             let mut builder = Client::builder().redirect(Policy::none()).pool_max_idle_per_host(0);
+            builder = builder.connect_timeout(CONNECT_TIME);
             builder = if is_local { builder.no_proxy() } else { builder };
             builder = if is_plain { builder.tls_certs_only([]) } else { builder };
             // That reads the system's certificates.
@@ -161,10 +196,9 @@ async fn fetch(issuer: &str, client: &mut Option<Client>) -> Result<Arc<[Jwk]>> 
     let is_secure = address.scheme() == "https" || is_local && is_loopback(&address);
     ensure!(is_secure, "its `jwks_uri` is not https://");
     let set = get(client, address).await?;
-    let keys = set["keys"].as_array().into_iter().flatten().flat_map(Jwk::deserialize);
-    let keys = Arc::<[_]>::from_iter(keys.filter(is_for_signatures));
-    ensure!(!keys.is_empty(), "it lists no public key for signatures");
-    Ok(keys)
+    // An empty list is an answer too: every key has been withdrawn.
+    let keys = set["keys"].as_array().context("its `jwks_uri` has no list of `keys`")?;
+    Ok(keys.iter().flat_map(Jwk::deserialize).filter(is_for_signatures).collect())
 }
 
 /// A shared secret that is published would let anyone sign.

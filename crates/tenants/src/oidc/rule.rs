@@ -13,6 +13,7 @@ use toml::de::{DeTable, DeValue};
 use crate::file::{Fault, fault, hash};
 
 const LONGEST_PERSON: usize = 256;
+pub const UNVERIFIED: &str = "has an email address or another claim that is not verified";
 
 #[derive(PartialEq)]
 pub struct Rule {
@@ -60,6 +61,11 @@ impl Rule {
     }
 
     pub fn fits(&self, token: &Value) -> bool {
+        self.matches(token) && self.claims.keys().all(|name| !is_unverified(token, name))
+    }
+
+    /// Whether it would fit, if the provider vouched for all that the token says.
+    pub fn matches(&self, token: &Value) -> bool {
         let has = |name, wanted: &Value| {
             claim(token, name).is_some_and(|it| {
                 it == wanted || it.as_array().is_some_and(|it| it.contains(wanted))
@@ -68,18 +74,23 @@ impl Rule {
         has("aud", &json!(self.audience)) && self.claims.iter().all(|(name, it)| has(name, it))
     }
 
-    /// Where anyone may type an address, it could otherwise be a colleague's.
     pub fn person(&self, token: &Value) -> Result<Arc<str>, &'static str> {
-        let verified = &token["email_verified"];
-        if self.person == "email"
-            && !(verified.is_null() || *verified == true || verified == "true")
-        {
-            return Err("has an email address that is not verified");
+        if is_unverified(token, &self.person) {
+            return Err(UNVERIFIED);
         }
         let person = claim(token, &self.person).and_then(Value::as_str);
         let person = person.filter(|it| (1..=LONGEST_PERSON).contains(&it.len()));
         person.map(Arc::from).ok_or("lacks the claim that names its person")
     }
+}
+
+/// Whether the provider says that anyone may have typed this claim, as OpenID Connect does with
+/// `email_verified` and `phone_number_verified`, and Entra with `xms_edov`.
+fn is_unverified(token: &Value, name: &str) -> bool {
+    let own = format!("{name}_verified");
+    let of_email = ["email_verified", "xms_edov"].into_iter().filter(|_| name.ends_with("email"));
+    let passing = [json!(null), json!(true), json!("true"), json!("1")];
+    of_email.chain([&*own]).filter_map(|it| claim(token, it)).any(|it| !passing.contains(it))
 }
 
 /// Some names are URLs, and others are paths, such as `realm_access.roles`.
