@@ -202,7 +202,8 @@ def test_no_name_is_a_formula_in_a_spreadsheet_or_a_command_in_a_terminal(tmp_pa
     names, log = ["=1+1", "+a", "-2", "@b", "\t=c", " =d", "'e"], tmp_path / "log"
     log.write_bytes(b"".join(line(user=it) for it in [*names, 'a;"b",\n\x1b[2J']))
     rows, _ = usage("--by", "user", log)
-    assert {it[0] for it in rows} == {f"'{it}" for it in names} | {'a;"b",\n\x1b[2J'}
+    guarded = {"'" + it.replace("\t", "\t'") for it in names}
+    assert {it[0] for it in rows} == guarded | {'a;"b",\n\x1b[2J'}
     assert "\x1b" not in quillpath("usage", "--by", "user", log).stdout
 
 

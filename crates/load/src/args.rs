@@ -293,7 +293,10 @@ fn base_url(text: &str) -> Result<String, &'static str> {
     let url = text.trim_end_matches('/').trim_end_matches("/v1");
     match url.parse::<hyper::Uri>() {
         Ok(uri) if uri.scheme_str() == Some("http") => {
-            check_port(uri.authority().map_or("", |it| it.as_str())).map(|()| url.to_owned())
+            let authority = uri.authority().map_or("", |it| it.as_str());
+            // No login is sent, and reports show the URL.
+            let host = authority.rsplit('@').next().unwrap_or_default();
+            check_port(authority).map(|()| url.replacen(authority, host, 1))
         }
         _ => Err("expected http://HOST:PORT; load does not speak TLS"),
     }

@@ -79,8 +79,10 @@ struct Sink {
 }
 
 impl Write for Sink {
+    /// Each call has a whole event, which may be a library's.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        stderr().write(bytes)
+        let event = crate::passwords::hide(&String::from_utf8_lossy(bytes));
+        stderr().write_all(event.as_bytes()).map(|()| bytes.len())
     }
 
     /// This is called once the queue is empty, so there is room for one more line.

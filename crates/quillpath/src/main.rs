@@ -13,6 +13,7 @@ mod name_lookup;
 mod names;
 mod node;
 mod output;
+mod passwords;
 mod process;
 mod request;
 mod retire;

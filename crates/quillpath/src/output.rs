@@ -17,14 +17,14 @@ macro_rules! say {
 macro_rules! remark {
     ($($part:tt)*) => {{
         use std::io::Write;
-        _ = writeln!(std::io::stderr(), $($part)*);
+        _ = writeln!(std::io::stderr(), "{}", $crate::passwords::hide(&format!($($part)*)));
     }};
 }
 
 pub(crate) use {remark, say};
 
 pub fn line(text: Arguments<'_>) {
-    if let Err(error) = writeln!(stdout(), "{text}") {
+    if let Err(error) = writeln!(stdout(), "{}", crate::passwords::hide(&text.to_string())) {
         FAILURE.get_or_init(|| error);
     }
 }

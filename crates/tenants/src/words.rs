@@ -7,17 +7,55 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 
 use quillpath_core::KeyHash;
+use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
-use super::file::{Listing, hash, sections};
+use super::file::{Listing, hash, parts, sections};
 use super::key::{Key, hash_of_item, parse_hash};
 
 /// People comment keys out as in other languages too, which is why the file is not valid.
 const COMMENTS: [(&str, &str); 5] =
     [("#", "\n"), ("//", "\n"), (";", "\n"), ("/*", "*/"), ("<!--", "-->")];
 
-/// The keys of `listing` that `bytes` lack, outside their comments.
+/// The keys of `listing` that `bytes` no longer give to their tenants.
 pub fn missing_keys(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
+    missing_from_entries(listing, bytes).unwrap_or_else(|| missing_from_text(listing, bytes))
+}
+
+/// Those that are not under their own tenants' `keys`. `None` unless `bytes` are TOML.
+fn missing_from_entries(listing: &Listing, bytes: &[u8]) -> Option<HashSet<KeyHash>> {
+    let text = str::from_utf8(bytes).ok()?;
+    let mut missing = HashSet::from_iter(listing.keys.keys().copied());
+    for part in parts(text, &Vec::from_iter(sections(bytes))) {
+        let file = DeTable::parse(&text[part]).ok()?;
+        let tenants = file.get_ref().get("tenants").and_then(|it| it.get_ref().as_table());
+        for (name, entry) in tenants.into_iter().flatten() {
+            let is_own = |key: &_| listing.keys.get(key).is_some_and(|it| **it == **name.get_ref());
+            for key in entry.get_ref().get("keys").into_iter().flat_map(keys_in).filter(is_own) {
+                missing.remove(&key);
+            }
+        }
+    }
+    Some(missing)
+}
+
+/// The mistake may be in the item itself. Then any of its strings may be the key, or its hash.
+fn keys_in<'a>(item: &'a Spanned<DeValue<'a>>) -> Vec<KeyHash> {
+    match item.get_ref() {
+        DeValue::String(word) => {
+            parse_hash(word).into_iter().chain([hash(word.as_bytes())]).collect()
+        }
+        DeValue::Array(items) => items.iter().flat_map(keys_in).collect(),
+        DeValue::Table(fields) => match Key::read(item) {
+            Ok(key) => vec![key.hash],
+            Err(_) => fields.values().flat_map(keys_in).collect(),
+        },
+        _ => Vec::new(),
+    }
+}
+
+/// Those that are nowhere outside comments.
+fn missing_from_text(listing: &Listing, bytes: &[u8]) -> HashSet<KeyHash> {
     // Keys are ASCII, so this finds them in UTF-16 too.
     let bytes = Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0));
     let text = String::from_utf8_lossy(&bytes).replace('\r', "\n");
@@ -109,7 +147,8 @@ mod tests {
             "[tenants.acme]\nkeys = [a1\", \"a.2\"]",
             "[tenants.acme]\nkeys = [\"a1\", \"a.2]",
             "[tenants.acme]\nkeys = [\u{201c}a1\u{201d}, \u{201c}a.2\u{201d}]",
-            "[tenants.acme]\nkyes = [\n'a1', # one\n'a.2']",
+            "[tenants.acme]\nkyes = [\n'a1', # one\n'a.2'",
+            "[tenants.acme]\nkeys = [{ key = 'a1', nmae = 'one' }, ['a.2']]",
             "[tenants.acme]\nid = \"\"\"\nkeys = ['a1', 'a.2']",
             "[tenants.acme\nkeys = ['a1', 'a.2']",
             "[tenants.acme]\nkeys = [{ name = 'laptop #2', key = 'a1' }, 'a.2']",
@@ -142,6 +181,21 @@ mod tests {
             let text = format!("[tenants.acme]\nkeys = {keys}{Z}");
             assert_eq!(revoked_by(text.as_bytes()), ["a1"], "{keys}");
         }
+    }
+
+    #[test]
+    fn a_key_of_a_file_that_parses_stays_only_under_its_own_tenants_keys() {
+        for rest in [
+            "revoked_keys = ['a1']",
+            "id = 'a1'",
+            "[tenants.other]\nkeys = ['a1']",
+            "[revoked.acme]\nkeys = ['a1']",
+        ] {
+            let text = format!("[tenants.acme]\nkeys = ['a.2']\n{rest}{Z}");
+            assert_eq!(revoked_by(text.as_bytes()), ["a1"], "{rest}");
+        }
+        let misspelt = format!("[tenants.acme]\nkyes = ['a1', 'a.2']{Z}");
+        assert_eq!(revoked_by(misspelt.as_bytes()), ["a1", "a.2"]);
     }
 
     #[test]

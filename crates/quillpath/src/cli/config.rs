@@ -134,7 +134,7 @@ impl Config {
         let flag = format!("--{key}={}", anchored(arg, &text, folder)?);
         match command.try_get_matches_from_mut(["", &flag]) {
             Err(error) if error.kind() != ErrorKind::MissingRequiredArgument => {
-                bail!(super::cause(&error))
+                bail!(super::cause(&crate::passwords::hide_in(error)))
             }
             _ => Ok(Some(flag)),
         }

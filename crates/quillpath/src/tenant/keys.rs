@@ -70,6 +70,13 @@ pub fn add_tenant(Named { name, file }: &Named, key_name: Option<&str>) -> Resul
         "a name must not be empty, have white space at an end or hold control characters"
     );
     let file = LockedFile::open_or_create(&file.path)?;
+    // It may be a revoked key, or one of another file.
+    let digits = name.strip_prefix(KEY_PREFIX).and_then(|it| hex::decode(it).ok());
+    ensure!(
+        !file.listing.has_key_in(name) && digits.is_none_or(|it| it.len() != KEY_BYTES),
+        "that name holds a key, which lists and logs would show. Give the tenant's name, and this \
+         command makes its key"
+    );
     ensure!(
         !file.listing.tenants.contains_key(name.as_str()),
         "there already is a tenant {name:?}; `quillpath tenant add-key` gives it one more key, and \

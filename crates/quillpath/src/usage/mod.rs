@@ -197,11 +197,22 @@ fn sum(Args { logs, by, since, until, .. }: &Args) -> Result<Vec<Vec<String>>> {
     Ok(rows)
 }
 
-/// Clients choose some names, and a spreadsheet runs a cell that begins like a formula.
+/// Clients choose some names, and a spreadsheet runs a cell that begins like a formula. One that
+/// parts cells at semicolons or tabs sees no quotes past the first column, so there a cell may also
+/// begin inside a name.
 fn inert(cell: &str) -> String {
-    let start = cell.trim_start().chars().next().unwrap_or(' ');
-    let is_live = "=+-@＝＋－＠".contains(start) || cell.starts_with(['\t', '\r', '\n', '\'']);
-    if is_live { format!("'{cell}") } else { cell.to_owned() }
+    let is_sign = |it: char| "=+-@＝＋－＠".contains(it);
+    let is_live =
+        cell.trim_start().starts_with(is_sign) || cell.starts_with(['\t', '\r', '\n', '\'']);
+    let (mut guarded, mut may_begin) = (String::from(if is_live { "'" } else { "" }), false);
+    for it in cell.chars() {
+        guarded.extend((may_begin && is_sign(it)).then_some('\''));
+        guarded.push(it);
+        may_begin = it.is_control()
+            || ";\u{2028}\u{2029}".contains(it)
+            || may_begin && (it.is_whitespace() || it == '"');
+    }
+    guarded
 }
 
 pub fn run(args: &Args) -> Result<()> {
