@@ -6,17 +6,17 @@
 
 | The router's folder | It waits for |
 |---|---|
-| Is listed | Any listed member, but for 2 s at most |
+| Is listed | Any other listed member. At first that was for 2 s at most, [and is now for as long as it takes](bugs/restored_router_serves_alone.md) |
 | Was struck off as it stopped, is known to be outdated, or is empty | Any listed member, for as long as that takes |
 | Any, once it has a ledger that lists nobody else who could speak | Nobody |
 
 ## What a lone router can know
 
-Two histories give a router the same facts. In one, its folder is current and the only store is dead. In the other, its folder has come from a backup, and the store, which has a later removal, is down. It must serve in the first, so it serves in both. The 2 s let a store that is up speak first.
+Two histories give a router the same facts. In one, its folder is current and the only store is dead. In the other, its folder has come from a backup, and the store, which has a later removal, is down. We first had it serve in both, after 2 s. It now waits in both, since a removed key that works is worse than a 503.
 
 An empty router that has only a worker's copy knows of the members which that copy lists, and no others. If the worker was cut off before a store joined, nothing tells the router to wait for that store.
 
-The docs state both as limits. Each needs a lost or restored router folder, and the nodes that know better out of reach.
+That remains a limit. It needs a lost or restored router folder, and the nodes that know better out of reach.
 
 ## Options
 
@@ -47,7 +47,7 @@ A run of 100,000 after that had four more, of which one was traced. A new router
 
 That stricter rule at first reported eleven breaches. Three were traced, and each was a spare copy of a router's folder, which has no blocks and does not serve. With only serving routers counted, 100,000 histories had no breach, in 296,354 confirmed commands and 572,888 starts. The oracle excused 1,075 of the histories. The tests run the first 1,000.
 
-Six planted flaws are each caught. At first one was not: saving while behind. It shows only when a router's ledger is moved away and its stamp stays, which no history did. That step was added.
+Six planted flaws are each caught. At first one was not: saving while behind. It shows only when a router's ledger is moved away and its stamp stays, which no history did. That step was added. Since a router no longer serves on its own folder's word, 20,000 histories miss that flaw again, so it has a written history, in which the router misleads another.
 
 The model treats a link as one atomic step, so it says nothing about races inside one. The id checks themselves are in `node`, and are tested on real processes in `tests/clusters/test_identity.py`.
 

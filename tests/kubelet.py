@@ -7,6 +7,7 @@ and images are not real, nothing is restarted, and a Service is only its list of
 
 import itertools
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -182,7 +183,10 @@ class Pod(threading.Thread):
         script.append(f'exec chroot {root} env -i "$@"')
         argv = [*self.inside, "unshare", "--mount", "sh", "-ec", "\n".join(script), "-"]
         argv += map("=".join, environment.items())
-        argv += container.get("command", ["quillpath"]) + container.get("args", [])
+        argv += [
+            re.sub(r"\$\((\w+)\)", lambda it: environment.get(it[1], it[0]), word)
+            for word in container.get("command", ["quillpath"]) + container.get("args", [])
+        ]
         with open(self.folder / "log", "a") as log:
             self.processes.append(subprocess.Popen(argv, stdout=log, stderr=log))
         return self.processes[-1]

@@ -20,6 +20,6 @@ Only the chosen option was built.
 
 **Cost.** A live store that is forgotten by mistake is off the list until its next probe, about 0.75 s. Commands wait for it meanwhile, since it is linked. If it dies just then, it stays forgotten.
 
-**Not covered,** by a reading of the code: a router that stops between a store's hello and its listing, while that store dies and is forgotten. A newcomer must be listed before it is given the ledger, and too many listings is the safe error. Forget it once more.
+**Not covered,** by a reading of the code: a router that stops between a store's hello and its listing, while that store dies and is forgotten. A newcomer must be listed before it is given the ledger, and too many listings is the safe error. Forget it once more. It cannot make a purge false: a listing only adds a disk that must confirm, so the command exits with 1 and names it. It was not reproduced, since the pause must fall between two steps of one task.
 
 **Tests.** tests/clusters/test_forgetting.py has the cut, the pause and the live store. The first two failed before the fix. The ledger's seeded histories link and tell in one step, so they have no stale links and could not have found this.

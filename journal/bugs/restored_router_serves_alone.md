@@ -1,11 +1,11 @@
-# A router on a backup of its folder serves while it is alone (open)
+# A router on a backup of its folder serves while it is alone
 
 **Found by** design, while deciding [when a router may serve](../catching-up.md).
 
-**How it shows.** A router's folder is put back from a backup that is older than a removal, and its tenants file has the key again. Every store and other router is down. After 2 s the router takes that key, until one of them returns.
+**How it showed.** A router's folder is put back from a backup that is older than a removal, and its tenants file has the key again. Every store and other router is down. After 2 s the router takes that key, until one of them returns.
 The same happens to [a new router of which nobody is left to know](unheard_router_is_not_awaited.md).
 
-**Fix, for most backups.** This page first said that no fix exists. That overlooked what the file system knows, by which [stores already tell their copies](../store-copies-of-disks.md). A router writes its ledger as a new file, so that is never born after its last write. A copy that keeps times always is. A router on such a copy no longer serves alone, nor offers its listing to others as proof. It waits for a store or a router that has a ledger.
+**A first fix, for most backups.** This page first said that no fix exists. That overlooked what the file system knows, by which [stores already tell their copies](../store-copies-of-disks.md). A router writes its ledger as a new file, so that is never born after its last write. A copy that keeps times always is. A router on such a copy no longer serves alone, nor offers its listing to others as proof. It waits for a store or a router that has a ledger.
 
 | How the ledger came | Born after its last write |
 |---|---|
@@ -21,8 +21,12 @@ We considered the stores' way, a file with the folder's inode. It would catch `c
 
 With `--stores 0` and no store's folder, such an `up` still waits, since that looks like a dead store. `node forget --admin` ends the wait. These needed no command: `chown -R` and `chmod -R`, a rename, hard links, a lone router, three routers copied together, tmpfs, and an overlay, whose copy-up counts as a copy. Network file systems were not tried.
 
-**Cost.** A router whose current folder was moved by copying waits too, if all other members are down, until one returns or they are forgotten. That happens once, since it then writes the ledger anew.
+**That left** a snapshot of the disk, a copy that keeps no times, and a file system with no times of birth. Such a router has exactly the files, and hears exactly the nodes, that it would if its folder were current and the store dead. We had held that it must serve then, or one dead node stops the cluster.
 
-**What remains** is a snapshot of the disk, a copy that keeps no times, and a file system with no times of birth. No fix exists for a snapshot, and the others show as little in the files that a router keeps. The router has exactly the files and hears exactly the nodes that it would if the backup were its current folder, no removal had been made, and the store were dead. In that history it must serve, or one dead node stops the cluster. Only a fact outside the folder, such as a counter in hardware, could tell the two apart.
+**Fix.** It waits in both histories, and the timer is gone. A router serves once another listed member vouches for the ledger, once a node runs under every member's name, or once the silent ones are forgotten. The word of just any node with a ledger no longer counts. Times of birth now only keep a copy from vouching for others.
 
-**Tests.** `test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store_is_down` and `test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once` pass. `test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down` is expected to fail.
+**Cost.** A router that restarts while every other router and store is down serves nobody until one returns, or until `node forget`. With two routers and no store, losing one for good and restarting the other needs that command. Any one live member is enough, so larger clusters rarely meet this.
+
+**What remains** is a backup from when the router was the only member, and backups of two members that vouch for each other. No node in reach then knows of anyone to wait for.
+
+**Tests.** `test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down` was an expected failure, and passes. `test_the_last_router_waits_until_a_dead_store_is_forgotten` replaces the test that had it serve, and the random histories now end with the same check.

@@ -10,7 +10,7 @@ import pytest
 from clients import expected, quillpath
 from cluster import ROOT, binary, eventually, up
 from fleet import Fleet, ask, live_at, status_of
-from tenancy import awaits
+from tenancy import awaits, forget
 
 PROMPT = list(range(1, 40))
 RIGHT = expected(PROMPT, tenant="default")
@@ -210,8 +210,10 @@ def test_a_fast_clock_does_not_undo_a_later_definition_that_is_confirmed(nodes, 
     odd = nodes.worker("--profile", "full")
     eventually(lambda: odd.name in misconfigured(fast), "the odd worker to dial")
     assert awaits(redefine(fast, odd), other.name)
-    fast.kill(), odd.kill(), other.start(), right.start().answers("/ready")
-    assert awaits(redefine(other, right), fast.name)
+    fast.kill(), odd.kill(), other.start().answers("/live")
+    assert forget(other, fast.name) == 0
+    right.start().answers("/ready")
+    assert redefine(other, right).returncode == 0
     fast.start().answers("/ready")
     eventually(lambda: redefine(other, right).returncode == 0, "the repeat")
     assert odd.start().says("turned this node away")

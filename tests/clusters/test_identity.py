@@ -17,7 +17,7 @@ from world import cells_at, sees
 
 pytestmark = pytest.mark.patient
 
-#: Longer than a router that has its own ledger waits for others.
+#: Longer than a node takes to dial a router.
 PATIENCE = 4
 
 
@@ -39,7 +39,7 @@ def contents(folder):
 
 
 def serves_nobody(router, key="a"):
-    """Past the time for which a router waits for others, it still gives only 503s."""
+    """Even once the nodes that run have dialled it, it gives only 503s."""
     router.answers("/live"), time.sleep(PATIENCE)
     models = request(f"{router.url}/v1/models", None, {"x-api-key": key})
     statuses = {models.status, send(router, key, PROMPT).status, status_of(f"{router.admin}/ready")}
@@ -118,7 +118,10 @@ def test_a_namesakes_link_is_refused_by_both_ends(nodes, role):
         stranger = other[f"{role}-0"].restart(flag, router.listen, "--name", "stranger")
     assert all(it.says(nodes.cluster_id, other.cluster_id) for it in (stranger, router))
     assert "stranger" not in live_at(router) and cached(router, "a", PROMPT) == WHOLE
-    assert purge(router, "other").returncode == 0
+    if role != "router":
+        assert awaits(purge(router, "other"), other.cluster_id)
+    stranger.kill()
+    eventually(lambda: purge(router, "other").returncode == 0, "the stranger to be gone")
 
 
 def test_an_empty_router_serves_nobody_until_its_store_brings_the_ledger(nodes):
@@ -185,17 +188,26 @@ def test_a_router_that_had_stopped_waits_for_one_that_went_on(nodes, ending):
 
 
 @pytest.mark.parametrize("how", ["stop", "kill"])
-def test_the_last_router_starts_again_while_every_other_member_is_dead(nodes, how):
+def test_the_last_router_waits_until_a_dead_store_is_forgotten(nodes, how):
     router, _, store = start(nodes)
     nodes.router("--join", router.listen).answers("/ready").stop()
-    store.kill(), getattr(router, how)(), router.start(), nodes.ready()
+    store.kill(), getattr(router, how)(), router.start()
+    assert serves_nobody(router) and router.says(f"one of {store.name}.")
+    assert forget(router, store.name) == 0
+    nodes.ready()
     assert send(router, "a", PROMPT).status == 200
 
 
 def test_a_router_does_not_count_on_a_dead_one_as_it_stops(nodes):
     router = nodes.router()
     other, _ = nodes.router("--join", router.listen), nodes.worker()
-    nodes.ready(), other.kill(), router.restart(), nodes.ready()
+    nodes.ready(), other.kill(), router.stop()
+    # Only a router that is still listed can tell a third that it has every command.
+    disk = disk_of(router, nodes.folder / router.name)
+    ledger = json.loads((nodes.folder / router.name / "ledger.json").read_text())["contents"]
+    assert ledger["members"]["disks"][disk]["is_listed"]
+    assert router.start().says(f"one of {other.name}.") and forget(router, other.name) == 0
+    nodes.ready()
     assert ask(router, [1], max_tokens=1).status == 200
 
 
@@ -237,7 +249,6 @@ def test_a_router_on_a_backup_of_its_folder_takes_no_removed_key_while_its_store
     promise(serves_nobody(router.start()))
 
 
-@known_bug("restored_router_serves_alone")
 def test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down(nodes):
     router, _, _ = start(nodes)
     router.stop()
@@ -250,7 +261,7 @@ def test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True])
-def test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once(nodes, is_store_lost):
+def test_a_router_on_a_copy_of_its_folder_waits_for_its_store(nodes, is_store_lost):
     router, _, store = start(nodes)
     store.kill(), router.stop()
     router.start(
@@ -261,7 +272,7 @@ def test_a_router_on_a_copy_of_its_folder_waits_for_its_store_only_once(nodes, i
     eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness")
     assert is_store_lost or purge(router, "other").returncode == 0
     store.kill(), router.restart("--data", copy)
-    eventually(lambda: status_of(f"{router.admin}/ready") == 200, "readiness without the store")
+    assert router.answers("/ready") if is_store_lost else serves_nobody(router)
 
 
 def test_a_cluster_that_is_moved_without_its_stores_blocks_serves_once_that_store_runs(nodes):
@@ -345,7 +356,7 @@ def test_a_cell_that_is_built_anew_joins_once_its_forerunner_is_forgotten(world)
     assert purge(router, "acme").returncode == 0
     world.kill("old")
     second = new.router(*flags, listen=world["old"].listen)
-    new.worker(), new.store(), new.ready(), sees(router, b="lost")
+    new.worker(), new.store(), second.says("serves nobody"), sees(router, b="lost")
     eventually(lambda: old.cluster_id in json.dumps(cells_at(router)), "both ids to be named")
     assert awaits(purge(router, "acme"), "store-0 of cell b")
     assert forget(router, "b", "cell") == 0

@@ -32,8 +32,10 @@ def test_a_stopped_store_is_pending_until_it_confirms_or_is_forgotten(nodes):
     router, _, store = filled(nodes)
     assert [forget(router, it) for it in (store.name, router.name, "a-slip")] == [1, 1, 1]
     for _ in range(2):
-        store.stop(), router.kill(), router.start(), nodes.ready()
+        store.stop()
         assert awaits(purge(router, "acme"), store.name)
+        router.kill(), router.start().answers("/live")
+        assert f"one of {store.name}." in purge(router, "acme").stderr
         router.kill(), empty(nodes, router), router.start()
         assert serves_nobody(router) and forget(router, store.name) == 0
         nodes.ready()
@@ -96,6 +98,8 @@ def test_a_lost_cell_is_pending_when_another_takes_its_address(world):
 
 def test_a_cluster_that_becomes_a_cell_waits_for_the_same_stores(nodes):
     router, _, store = filled(nodes)
+    # The router catches up from this one.
+    nodes.store().answers("/ready")
     store.stop(), router.restart("--cell", "a"), nodes.ready()
     assert awaits(purge(router, "acme"), store.name)
     store.start(), nodes.ready()
@@ -106,6 +110,9 @@ def test_a_cluster_that_becomes_a_cell_waits_for_the_same_stores(nodes):
 def test_another_cells_store_does_not_confirm_for_a_namesake_from_before_cells(world, is_emptied):
     a, b = world.fleet("a"), world.fleet("b")
     router, _, store = a.router(), a.worker(), a.store()
+    if not is_emptied:
+        # The router catches up from this one.
+        a.store()
     a.ready()
     assert purge(router, "acme").returncode == 0
     store.kill(), router.stop()

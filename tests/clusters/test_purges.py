@@ -85,8 +85,8 @@ def test_a_purge_ends_a_cache_that_its_router_had_not_heard_of(nodes, fast_clock
         node.stop()
     second.start()
     worker.start()
+    assert [forget(second.answers("/live"), it.name) for it in (first, store)] == [0, 0]
     nodes.ready()
-    assert [forget(second, it.name) for it in (first, store)] == [0, 0]
     assert purge(second, "acme").returncode == 0
     store.start()
     nodes.ready()

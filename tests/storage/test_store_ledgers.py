@@ -83,9 +83,9 @@ def test_a_restored_store_brings_a_removal_back_to_a_router_with_an_old_folder(n
     assert quillpath("store", "backup", "--data", store.data, "--to", backup).returncode == 0
     empty(nodes, store), empty(nodes, router), (nodes.folder / "old").rename(folder)
     assert quillpath("store", "restore", "--data", store.data, "--from", backup).returncode == 0
-    router.start(), worker.start(), nodes.ready()
-    assert takes(router, "a")
-    assert not is_turned_away(router, store.start()) and not takes(router, "a")
+    router.start(), worker.start()
+    assert serves_nobody(router)
+    assert not is_turned_away(router, store.start()) and not takes(router.answers("/ready"), "a")
 
 
 def test_an_unsealed_purge_holds_once_its_store_is_given_the_whole_secret(nodes):

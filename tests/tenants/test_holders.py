@@ -7,7 +7,19 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import metric
-from tenancy import cached, change, list_keys, send, show, swap, takes, tenant, with_id, write
+from tenancy import (
+    cached,
+    change,
+    forget,
+    list_keys,
+    send,
+    show,
+    swap,
+    takes,
+    tenant,
+    with_id,
+    write,
+)
 from test_store_damage import held
 
 pytestmark = pytest.mark.patient
@@ -67,11 +79,11 @@ def test_a_router_and_a_store_that_missed_a_rotation_erase_nothing(nodes, folder
         if folder == "lost":
             nodes.begin_again(router)
         if folder == "restored":
-            # With its times, it would show what it is, and the router would wait for the store.
             shutil.copytree(backup, data, copy_function=shutil.copy)
         nodes.tenants.write_text(text)
         router.start(), worker.start()
-        nodes.ready()
+        # A router that lists the store would wait for it.
+        forget(router.answers("/live"), store.name), nodes.ready()
         assert send(router, key, [1]).status == 200
     store.start()
     nodes.ready()

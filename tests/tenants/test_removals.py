@@ -213,11 +213,11 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
     secret, state = nodes.folder / "secret", {"XDG_STATE_HOME": str(nodes.folder / "state")}
     secret.write_text("the first secret of this cluster")
     router, worker, store = filled(nodes, "--cluster-secret-file", secret)
-    store.stop(), router.kill()
+    router.kill()
     del router.argv[(at := router.argv.index("--data")) : at + 2]
     os.renames(nodes.folder / router.name, nodes.folder / "state/quillpath/routers" / router.name)
     router.start(env=state)
-    nodes.ready()
+    nodes.ready(), store.stop()
     remove(nodes, router, "acme", absent=store)
     router.stop(), worker.stop()
     secret.write_text("the second secret of this cluster")
@@ -230,9 +230,10 @@ def test_a_routers_default_folder_keeps_a_removal_through_a_change_of_secret(nod
 def test_a_removed_id_stays_closed_through_a_change_of_secret(nodes):
     secret = nodes.folder / "secret"
     secret.write_text("the first secret of this cluster")
-    router, _, _ = filled(nodes, "--cluster-secret-file", secret)
+    router, _, store = filled(nodes, "--cluster-secret-file", secret)
     change(nodes, router, acme=with_id("one", "a"), other=["o"])
-    remove(nodes, router, "acme")
+    remove(nodes, router, "acme"), store.stop()
+    eventually(lambda: forget(router, store.name) == 0, "the store to be forgotten")
     secret.write_text("the second secret of this cluster")
     assert takes(router.restart(), "o")
     assert not takes(router, "a") and "was removed" in send(router, "a", [1]).body

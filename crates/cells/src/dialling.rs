@@ -43,7 +43,10 @@ impl Cells {
         sender.send(&ToRouter::Cell(hello))?;
         let (cell, outline) = match timeout(STALL_LIMIT, receiver.recv()).await {
             Ok(Some(FromRouter::Cell(FromCell::Welcome(cell, outline)))) => (cell, outline),
-            Ok(Some(FromRouter::Cell(FromCell::TurnedAway(reason)))) => bail!(reason),
+            Ok(Some(FromRouter::Cell(FromCell::TurnedAway(reason)))) => {
+                self.directory.hear_refusal(&reason);
+                bail!(reason)
+            }
             _ => bail!(
                 "{address} did not answer: is it the --listen address of a router with --cell?"
             ),
@@ -81,6 +84,10 @@ impl Cells {
                     if old.is_none() && new.router.cell == self.me.cell {
                         let spilled = self.places.lock().spilled();
                         spilled.into_iter().for_each(|it| link.send(ToCell::Spilled(it.0, it.1)));
+                    }
+                    // Its ledger has come before this.
+                    if old.is_none() && new.router.cell != self.me.cell {
+                        self.directory.hear_welcome();
                     }
                     let peers = &mut self.state.lock().peers;
                     new.reaches.iter().for_each(|router| peers.learn(clock::now(), router));

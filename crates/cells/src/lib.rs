@@ -203,7 +203,7 @@ impl Cells {
     /// Whether this router, since it started or stood still, has had the purges and usage of every
     /// cell that it can reach.
     pub fn is_informed(&self) -> bool {
-        clock::now().as_nanos() < self.informed_until.load(Relaxed)
+        clock::now().as_nanos() < self.informed_until.load(Relaxed) && !self.directory.is_behind()
     }
 
     /// Whether it also knows enough to choose homes.

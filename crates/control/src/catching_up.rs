@@ -2,18 +2,11 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
-use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Member, Witness};
 use quillpath_core::stamp::DiskRole;
 
 use crate::Seat;
-
-/// How long a router whose own disk is listed waits for another's word. Its folder may be a backup
-/// that does not show it, but to wait for ever would let one dead node stop it.
-/// Nodes dial twice a second.
-pub const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq)]
 pub enum Awaited {
@@ -45,15 +38,14 @@ pub struct CatchingUp {
     /// What its folder held.
     own: Witness,
     is_copy: bool,
-    began: Time,
     /// Those whose ledgers have been merged.
     heard: Vec<Witness>,
 }
 
 impl CatchingUp {
-    pub fn new(seat: &Seat, folder: &Ledger, now: Time) -> Self {
+    pub fn new(seat: &Seat, folder: &Ledger) -> Self {
         let own = folder.witness(DiskRole::Router, &seat.disk);
-        Self { own, is_copy: false, began: now, heard: Vec::new() }
+        Self { own, is_copy: false, heard: Vec::new() }
     }
 
     /// Its folder is a copy, so its disk may since have confirmed commands that it lacks.
@@ -72,8 +64,9 @@ impl CatchingUp {
         self.heard.extend(Some(witness).filter(|it| it.disk != self.own.disk));
     }
 
-    /// `None` once the router may serve.
-    pub fn awaited(&self, seat: &Seat, ledger: &Ledger, now: Time) -> Option<Awaited> {
+    /// `None` once the router may serve. Its own folder may be a backup that does not show it, so
+    /// that is never enough while another member is listed, however long that is silent.
+    pub fn awaited(&self, seat: &Seat, ledger: &Ledger) -> Option<Awaited> {
         if ledger.nonce().is_none() {
             return Some(Awaited::Ledger);
         }
@@ -85,11 +78,7 @@ impl CatchingUp {
             witnesses().any(|it| it.role == member.role && it.disk.node == member.node)
         };
         // If a whole cluster has been moved, only copies can speak, or nodes with empty folders.
-        let trusts_folder =
-            !self.is_copy || self.heard.iter().any(|it| it.has_ledger) || members().all(runs);
-        if self.heard.iter().any(is_current)
-            || trusts_folder && is_current(&self.own) && now - self.began >= PATIENCE
-        {
+        if self.heard.iter().any(is_current) || is_current(&self.own) && members().all(runs) {
             return None;
         }
         // A router's former disk will not speak, and has nothing that its workers lack.

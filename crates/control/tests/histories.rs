@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quillpath_control::{Belief, CatchingUp, PATIENCE, PurgeReceipt, Seat, believable_news};
+use quillpath_control::{Belief, CatchingUp, PurgeReceipt, Seat, believable_news};
+use quillpath_core::TenantTag;
 use quillpath_core::ledger::{Disk, Here, Ledger, NO_CELL, Seal, Witness};
 use quillpath_core::stamp::{ClusterId, DiskId, DiskRole};
 use quillpath_core::wire::{Confirmations, Remains};
-use quillpath_core::{TenantTag, Time};
 
 const STEPS: usize = 120;
 const ROUTERS: Range<usize> = 0..3;
@@ -39,7 +39,7 @@ enum Breach {
     ServesWithoutCommand,
     ConfirmedWithoutDisk,
     ObeysAnotherCluster,
-    OneDeadNodeStopsAll,
+    ServesAlone,
     NeverRecovers,
 }
 
@@ -87,7 +87,6 @@ struct World<'a> {
     shelf: Vec<(usize, Folder)>,
     confirmed: Vec<TenantTag>,
     commands: u64,
-    now: Time,
     has_replaced_a_folder: bool,
     has_replaced_a_router_folder: bool,
     stores_have_whole_secret: bool,
@@ -153,8 +152,7 @@ impl World<'_> {
         let mut ledger =
             self.nodes[at].folder.as_ref().map(|it| it.ledger.clone()).unwrap_or_default();
         ledger.write_as(self.random.u64(..));
-        let catching_up =
-            ROUTERS.contains(&at).then(|| CatchingUp::new(&self.seat(at), &ledger, self.now));
+        let catching_up = ROUTERS.contains(&at).then(|| CatchingUp::new(&self.seat(at), &ledger));
         self.nodes[at].run = Some(Run { ledger, catching_up, heard: Vec::new() });
         self.review(at)
     }
@@ -164,7 +162,7 @@ impl World<'_> {
             return Ok(());
         };
         let is_hasty = self.flaw == Some(Flaw::ServesWithAnyLedger) && ledger.nonce().is_some();
-        if state.awaited(&self.seat(at), ledger, self.now).is_some() && !is_hasty {
+        if state.awaited(&self.seat(at), ledger).is_some() && !is_hasty {
             return Ok(());
         }
         self.tally.catch_ups += 1;
@@ -353,10 +351,7 @@ impl World<'_> {
             0 => self.start(node)?,
             1 => _ = self.link(node, router)?,
             2 => _ = self.command(router)?,
-            3 => {
-                self.now += PATIENCE;
-                ROUTERS.into_iter().try_for_each(|it| self.review(it))?;
-            }
+            3 => ROUTERS.into_iter().try_for_each(|it| self.review(it))?,
             4 => self.nodes[node].run = None,
             5 => self.stop(router)?,
             6 => {
@@ -464,7 +459,6 @@ impl World<'_> {
         self.nodes.iter_mut().for_each(|it| it.side = false);
         (0..NODES).try_for_each(|it| self.start(it))?;
         for _ in 0..3 {
-            self.now += PATIENCE;
             ROUTERS
                 .into_iter()
                 .try_for_each(|it| self.review(it).and(self.link_all(it).map(drop)))?;
@@ -472,7 +466,7 @@ impl World<'_> {
         Ok(())
     }
 
-    /// The operator does what the messages ask. Then all serve, and go on without any one node.
+    /// The operator does what the messages ask. Then all serve, but none starts alone unasked.
     fn settle(&mut self) -> Verdict {
         for store in STORES {
             if self.nodes[store].folder.iter().any(|it| it.ledger.has_record_of(FOREIGN)) {
@@ -491,7 +485,7 @@ impl World<'_> {
         if !ROUTERS.into_iter().all(|it| self.serves(it)) || !self.command(0)? {
             return Err(Breach::NeverRecovers);
         }
-        // Only one router and one store remain, and the store dies while that router restarts.
+        // Only one router remains, and the stores die while it restarts.
         [2, 1].into_iter().try_for_each(|it| self.stop(it))?;
         for at in 1..3 {
             let disk = self.disk(at);
@@ -500,18 +494,20 @@ impl World<'_> {
         self.stop(0)?;
         STORES.for_each(|it| self.nodes[it].run = None);
         self.start(0)?;
-        self.now += PATIENCE;
+        if self.serves(0) {
+            return Err(Breach::ServesAlone);
+        }
+        for store in STORES {
+            let disk = self.disk(store);
+            self.run(0).ledger.members.disks.strike_disk(&disk);
+        }
         self.review(0)?;
-        if self.serves(0) { Ok(()) } else { Err(Breach::OneDeadNodeStopsAll) }
+        if self.serves(0) { Ok(()) } else { Err(Breach::NeverRecovers) }
     }
 }
 
-fn history(seed: u64, flaw: Option<Flaw>, tally: &mut Tally) -> Verdict {
-    let mut random = Rng::with_seed(seed);
-    // Each kind of fault is left out of half of the histories, so that none hides another's effects.
-    let faults = [5, 5, 4, 2, 2, 2, 1, 1, 1, 3, 2].map(|it| if random.bool() { it } else { 0 });
-    let weights = [24, 24, 10, 4].into_iter().chain(faults).enumerate();
-    let kinds = Vec::from_iter(weights.flat_map(|(kind, it)| std::iter::repeat_n(kind, it)));
+/// No node runs yet, and the first router's folder has the first ledger.
+fn founded(seed: u64, random: Rng, flaw: Option<Flaw>, tally: &mut Tally) -> World<'_> {
     let here = Here { cluster: ClusterId::from([0; 16]), cell: NO_CELL.into() };
     let mut world = World {
         random,
@@ -522,7 +518,6 @@ fn history(seed: u64, flaw: Option<Flaw>, tally: &mut Tally) -> Verdict {
         shelf: Vec::new(),
         confirmed: Vec::new(),
         commands: 0,
-        now: Time::ZERO,
         has_replaced_a_folder: false,
         has_replaced_a_router_folder: false,
         stores_have_whole_secret: flaw == Some(Flaw::BelievesUnsealed),
@@ -530,6 +525,16 @@ fn history(seed: u64, flaw: Option<Flaw>, tally: &mut Tally) -> Verdict {
     };
     (0..STORES.end).for_each(|at| world.nodes[at].folder = Some(world.empty_folder()));
     world.nodes[0].folder.iter_mut().for_each(|it| it.ledger.found(seed, Duration::ZERO));
+    world
+}
+
+fn history(seed: u64, flaw: Option<Flaw>, tally: &mut Tally) -> Verdict {
+    let mut random = Rng::with_seed(seed);
+    // Each kind of fault is left out of half of the histories, so that none hides another's effects.
+    let faults = [5, 5, 4, 2, 2, 2, 1, 1, 1, 3, 2].map(|it| if random.bool() { it } else { 0 });
+    let weights = [24, 24, 10, 4].into_iter().chain(faults).enumerate();
+    let kinds = Vec::from_iter(weights.flat_map(|(kind, it)| std::iter::repeat_n(kind, it)));
+    let mut world = founded(seed, random, flaw, tally);
     world.start(0)?;
     for _ in 0..STEPS {
         let kind = kinds[world.random.usize(..kinds.len())];
@@ -554,15 +559,37 @@ fn no_history_undoes_or_falsely_confirms_a_command() {
     assert!([tally.confirmed, tally.pending, tally.catch_ups].iter().all(|&it| it > count));
 }
 
+/// Chance seldom finds this, since no router serves on the word of its own folder.
+#[test]
+fn a_router_that_saved_a_workers_stale_copy_would_mislead_another() {
+    let play = |flaw| -> Verdict {
+        let mut tally = Tally::default();
+        let mut world = founded(0, Rng::with_seed(0), flaw, &mut tally);
+        [0, STORES.start, WORKER].into_iter().try_for_each(|it| world.start(it))?;
+        world.link_all(0)?;
+        world.nodes[WORKER].side = true;
+        assert!(world.command(0)?);
+        (world.nodes[STORES.start].run, world.nodes[WORKER].side) = (None, false);
+        let blank = Folder { id: world.disk(0).id, ..world.empty_folder() };
+        world.replace_folder(0, blank, false);
+        world.start(0)?;
+        world.link(WORKER, 0)?;
+        world.nodes[0].run = None;
+        [0, 1].into_iter().try_for_each(|it| world.start(it))?;
+        world.link(0, 1).map(drop)
+    };
+    assert_eq!(play(None), Ok(()));
+    assert_eq!(play(Some(Flaw::SavesWhileBehind)), Err(Breach::ServesWithoutCommand));
+}
+
 #[test]
 fn the_oracle_catches_each_flaw() {
     for (flaw, expected) in [
         (Flaw::ServesWithAnyLedger, Breach::ServesWithoutCommand),
         (Flaw::TrustsAnyStore, Breach::ServesWithoutCommand),
-        (Flaw::SavesWhileBehind, Breach::ServesWithoutCommand),
         (Flaw::NamesConfirm, Breach::ConfirmedWithoutDisk),
         (Flaw::BelievesUnsealed, Breach::ObeysAnotherCluster),
-        (Flaw::LastRouterSignsOff, Breach::OneDeadNodeStopsAll),
+        (Flaw::LastRouterSignsOff, Breach::ServesWithoutCommand),
     ] {
         let verdict = |seed| history(seed, Some(flaw), &mut Tally::default()).err();
         assert!((0..20_000).filter_map(verdict).any(|it| it == expected), "{flaw:?}, {expected:?}");

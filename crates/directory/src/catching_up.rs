@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
-use quillpath_control::{Awaited, Belief, CatchingUp, PATIENCE, believable_news};
+use quillpath_control::{Awaited, Belief, CatchingUp, believable_news};
 use quillpath_core::Time;
 use quillpath_core::ledger::{Ledger, Outline, Witness};
 use quillpath_core::stamp::DiskRole;
@@ -25,7 +26,7 @@ use quillpath_node::clock;
 use quillpath_node::link::Network;
 
 /// How long a node or a command waits for the router to catch up, before it is told why not.
-const HOLD: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
+const HOLD: Duration = Duration::from_secs(3);
 /// A store that is turned away dials twice a second. After so long it has stopped.
 const LAPSE: Duration = Duration::from_secs(10);
 const UNSEALED: &str = "its ledger has purges, removals or shares that no router has sealed with \
@@ -36,6 +37,9 @@ const UNSEALED: &str = "its ledger has purges, removals or shares that no router
 pub(super) struct Hearing {
     catching_up: Mutex<Option<CatchingUp>>,
     is_done: CancellationToken,
+    /// Why other cells keep their ledgers from this router, and whether they do.
+    refusal: Mutex<Option<String>>,
+    is_refused: AtomicBool,
     /// When each store with an unsealed command last dialled.
     turned_away: Mutex<BTreeMap<Arc<str>, Time>>,
 }
@@ -52,6 +56,15 @@ impl Hearing {
         self.stores().keys().map(|name| (name.clone(), UNSEALED.into())).collect()
     }
 
+    pub fn set_refusal(&self, reason: Option<String>) {
+        let mut refusal = self.refusal.lock();
+        if let (None, Some(reason)) = (&*refusal, &reason) {
+            warn!("this router serves nobody, since other cells turn it away: {reason}");
+        }
+        self.is_refused.store(reason.is_some(), Relaxed);
+        *refusal = reason;
+    }
+
     pub fn drop_store(&self, name: &str) -> bool {
         self.stores().remove(name).is_some()
     }
@@ -63,13 +76,20 @@ impl Directory {
         self.hearing.is_done.is_cancelled()
     }
 
+    /// Whether it may lack a command of its own cluster, or of the other cells.
+    pub fn is_behind(&self) -> bool {
+        !self.has_caught_up() || self.hearing.is_refused.load(Relaxed)
+    }
+
     pub async fn caught_up(&self) {
         self.hearing.is_done.cancelled().await;
     }
 
     /// Why it serves nobody, in a sentence.
     pub fn why_behind(&self) -> Option<String> {
-        Some(format!("The router serves nobody yet: {}", self.awaited()?))
+        let refusal = || self.hearing.refusal.lock().clone();
+        let reason = self.awaited().map(|it| it.to_string()).or_else(refusal)?;
+        Some(format!("The router serves nobody yet: {reason}"))
     }
 
     /// Waits a little for the router to catch up, and otherwise says why it has not.
@@ -80,13 +100,12 @@ impl Directory {
 
     fn awaited(&self) -> Option<Awaited> {
         let (state, seat) = (self.hearing.catching_up.lock(), self.seat()?);
-        state.as_ref()?.awaited(&seat, &self.ledger.get(), clock::now())
+        state.as_ref()?.awaited(&seat, &self.ledger.get())
     }
 
     /// Call it before any link is accepted.
     pub(super) fn begin_catching_up(self: &Arc<Self>, network: &Network) {
-        let mut state =
-            self.seat().map(|seat| CatchingUp::new(&seat, &self.ledger.get(), clock::now()));
+        let mut state = self.seat().map(|seat| CatchingUp::new(&seat, &self.ledger.get()));
         if let Some(state) = state.as_mut().filter(|_| self.ledger.was_copied()) {
             info!("this router's folder is a copy, which may lack commands");
             state.doubt_folder();

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures_util::future::BoxFuture;
+use quillpath_core::ledger::Here;
 use quillpath_core::stamp::ClusterId;
 use quillpath_core::wire::{FromRouter, ToCell, ToRouter};
 
@@ -45,22 +46,60 @@ impl Directory {
         }
     }
 
-    /// Refuses a router that says it is of `cell`, if that name is another cluster's. It may be of a
-    /// `foreign` cluster, or else is of this one.
+    /// Refuses a router that says it is of `cell`, unless one name stands for one cluster. It may be
+    /// of a `foreign` cluster, or else is of this one.
     pub fn check_cell(&self, cell: &str, foreign: Option<ClusterId>) -> Result<()> {
-        let Some((theirs, seat)) = foreign.zip(self.seat()) else { return Ok(()) };
-        let ours = seat.here.cluster;
-        ensure!(
-            *seat.here.cell != *cell,
-            "the clusters {ours} and {theirs} both have --cell {cell}. Give each cell its own name, \
-             and all routers of a cell one --cluster-id"
-        );
-        if let Some(known) = self.ledger.get().members.disks.rival_for(cell, theirs) {
+        let Some((seat, purging)) = self.seat().zip(self.purging.get()) else { return Ok(()) };
+        let Here { cluster: ours, cell: own } = seat.here;
+        let theirs = foreign.unwrap_or(ours);
+        if (theirs == ours) != (*own == *cell) {
+            let who = format!("routers with --cell {cell} and the id {theirs}");
+            purging.network.rivals().note(who);
             bail!(
-                "the cell {cell} is the cluster {known}, and not {theirs}. If the first is gone for \
-                 good, run `quillpath cell forget {cell}` in another cell"
+                "one router has --cell {own} and the id {ours}, and the other has --cell {cell} and \
+                 {theirs}. Give each cell its own name and its own --cluster-id"
+            );
+        }
+        if let Some(known) =
+            foreign.and_then(|it| self.ledger.get().members.disks.rival_for(cell, it))
+        {
+            bail!(
+                "{} {known}, and not {theirs}. If the first is gone for good, run `quillpath cell \
+                 forget {cell}` in another cell",
+                name_is_taken(cell)
             );
         }
         Ok(())
     }
+
+    /// Takes the `reason` for which another cell has turned this router away. If its name is taken,
+    /// it has had an earlier life, whose commands only the other cells remember.
+    pub fn hear_refusal(&self, reason: &str) {
+        let (Some(seat), ledger) = (self.seat(), self.ledger.get()) else { return };
+        let has_met_no_cell = ledger.members.disks.listed().all(|it| seat.here.has(it));
+        if has_met_no_cell && reason.starts_with(&name_is_taken(&seat.here.cell)) {
+            self.hearing.set_refusal(Some(reason.into()));
+        }
+    }
+
+    /// Call it once another cell's ledger has been merged.
+    pub fn hear_welcome(&self) {
+        self.hearing.set_refusal(None);
+    }
+
+    /// A sentence for each kind of node that takes this cluster for another.
+    pub fn rivalries(&self) -> Vec<String> {
+        let say = |who| {
+            format!(
+                "There are {who}, which have this cluster's secret and are turned away. Purges and \
+                 removals fail until they are stopped, or each cell has one --cluster-id of its own."
+            )
+        };
+        self.purging.get().into_iter().flat_map(|it| it.network.rivals().all()).map(say).collect()
+    }
+}
+
+/// How that refusal begins. Routers of other releases send it and read it too.
+fn name_is_taken(cell: &str) -> String {
+    format!("the cell {cell} is the cluster")
 }

@@ -9,6 +9,7 @@ use quillpath_control::Seat;
 use quillpath_core::ledger::{Here, Ledger, NO_CELL};
 use quillpath_core::wire::ToRouter;
 use tokio::time::timeout;
+use tracing::warn;
 
 use super::Directory;
 use super::members::{Members, Node};
@@ -78,10 +79,14 @@ impl Directory {
         };
         if self.has_caught_up() {
             self.members.lock().is_signing_off = true;
-            let (heard, mut is_relieved) = (self.trade_with_all(network, SIGNING_OFF).await, false);
-            self.ledger.change(|it| is_relieved = seat.leave(it, &heard));
-            if is_relieved {
-                self.tell_members(network).await;
+            let heard = self.trade_with_all(network, SIGNING_OFF).await;
+            let mut news = Ledger::from(self.ledger.get().members.clone());
+            if seat.leave(&mut news, &heard) {
+                // Otherwise its folder would still pass for one that has every command.
+                match timeout(CONFIRMATION_TIME, self.ledger.merge_once_saved(&news)).await {
+                    Ok(()) => self.tell_members(network).await,
+                    Err(_) => warn!("this router cannot save that it leaves, so it stays listed"),
+                }
             }
         }
         _ = timeout(SIGNING_OFF, self.ledger.saved()).await;

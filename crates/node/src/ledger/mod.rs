@@ -29,6 +29,8 @@ const STRAGGLERS: Duration = Duration::from_secs(12);
 #[derive(Clone, Default)]
 pub struct SharedLedger {
     current: watch::Sender<Arc<Ledger>>,
+    /// What goes into the file before it is current.
+    ahead: watch::Sender<Arc<Ledger>>,
     /// What the file holds, if it is being kept up to date.
     saved: Arc<OnceLock<watch::Receiver<Arc<Ledger>>>>,
     /// What does that, until it is started.
@@ -124,13 +126,25 @@ impl SharedLedger {
         };
         let (saved, watcher) = watch::channel(found.into());
         self.saved.set(watcher).expect("a ledger has one file");
-        tokio::spawn(saving::keep_saved(self.subscribe(), folder, (stamp, disk), saved));
+        let wanted = (self.subscribe(), self.ahead.subscribe());
+        tokio::spawn(saving::keep_saved(wanted, folder, (stamp, disk), saved));
     }
 
     /// Waits until all that is known now would outlast a restart. False if it saves no file.
     pub async fn saved(&self) -> bool {
+        self.holds(&self.get()).await
+    }
+
+    /// Merges `news` only once it would outlast a restart, since linked nodes hear of each change.
+    pub async fn merge_once_saved(&self, news: &Ledger) {
+        self.ahead.send_modify(|ahead| Arc::make_mut(ahead).merge(news));
+        if self.holds(news).await {
+            self.merge(news);
+        }
+    }
+
+    async fn holds(&self, wanted: &Ledger) -> bool {
         let Some(mut saved) = self.saved.get().cloned() else { return false };
-        let wanted = self.get();
         saved.wait_for(|saved| wanted.news_for(saved).is_empty()).await.is_ok()
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::TryFutureExt;
 use quillpath_core::ledger::Ledger;
 use quillpath_core::stamp::{DiskRole, Stamp as DiskStamp};
 use tokio::sync::watch;
@@ -20,18 +19,20 @@ const LONGEST_REST: Duration = Duration::from_secs(1);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 const FILE_CHECK: Duration = Duration::from_secs(1);
 
+type Watched = watch::Receiver<Arc<Ledger>>;
+
 pub(super) async fn keep_saved(
-    mut current: watch::Receiver<Arc<Ledger>>,
+    (mut current, mut ahead): (Watched, Watched),
     folder: Arc<Path>,
     (mut stamp, disk): (Option<Stamp>, Option<DiskStamp>),
     saved: watch::Sender<Arc<Ledger>>,
 ) {
     let mut is_failing = false;
     loop {
-        let unsaved = current.wait_for(|ledger| !ledger.news_for(&saved.borrow()).is_empty());
-        let unsaved = match timeout(FILE_CHECK, unsaved.map_ok(|ledger| ledger.clone())).await {
-            Ok(Ok(ledger)) => Some(ledger),
-            Ok(Err(_)) => return,
+        let last = saved.borrow().clone();
+        let unsaved = match timeout(FILE_CHECK, beyond(&last, &mut current, &mut ahead)).await {
+            Ok(Some(ledger)) => Some(ledger),
+            Ok(None) => return,
             Err(_) => None,
         };
         let (folder, new, old) = (folder.clone(), unsaved.clone(), saved.borrow().clone());
@@ -56,6 +57,24 @@ pub(super) async fn keep_saved(
             let rest = LONGEST_REST.min(REST_PER_NAME * ledger.name_count() as u32);
             saved.send_replace(ledger);
             sleep(rest).await;
+        }
+    }
+}
+
+/// Waits until the file should hold more than it has `saved`, and gives all that it should.
+async fn beyond(saved: &Ledger, current: &mut Watched, ahead: &mut Watched) -> Option<Arc<Ledger>> {
+    loop {
+        let mut wanted = current.borrow_and_update().clone();
+        let early = ahead.borrow_and_update().news_for(&wanted);
+        if !early.is_empty() {
+            Arc::make_mut(&mut wanted).merge(&early);
+        }
+        if !wanted.news_for(saved).is_empty() {
+            return Some(wanted);
+        }
+        tokio::select! {
+            changed = current.changed() => changed.ok()?,
+            changed = ahead.changed() => changed.ok()?,
         }
     }
 }

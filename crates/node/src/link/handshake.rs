@@ -28,7 +28,7 @@ use tokio_util::either::Either;
 
 use super::keys::Keys;
 use super::tls::Tls;
-use super::{LinkArgs, Urgency};
+use super::{LinkArgs, Rivals, Urgency};
 use crate::release;
 use crate::renewal::Renewed;
 
@@ -99,6 +99,7 @@ pub struct Credentials {
     has_secret: bool,
     pub cluster: OnceLock<ClusterId>,
     pub tls: Option<Renewed<Tls>>,
+    pub rivals: Rivals,
 }
 
 impl Credentials {
@@ -106,7 +107,7 @@ impl Credentials {
         let path = args.cluster_secret_file.as_deref();
         let cluster = args.cluster_id.map(OnceLock::from).unwrap_or_default();
         let (keys, tls) = (Keys::read(path)?, Tls::load(args)?);
-        Ok(Self { keys, has_secret: path.is_some(), cluster, tls })
+        Ok(Self { keys, has_secret: path.is_some(), cluster, tls, rivals: Rivals::default() })
     }
 
     pub fn has_secret(&self) -> bool {
@@ -173,6 +174,13 @@ impl Credentials {
         ensure!(proved, WRONG_SECRET);
         if let Some(theirs) = heard.cluster.filter(|_| is_to_router && !is_store) {
             self.cluster.get_or_init(|| theirs);
+        }
+        // A prompt link may be a command's, or be meant for another cell.
+        let is_joining = matches!(asked, Urgency::Patient | Urgency::Trunk);
+        if let Some(theirs) = heard.cluster.filter(|_| !dialling && !heard.is_abroad)
+            && self.cluster.get().is_none_or(|ours| is_joining && *ours != theirs)
+        {
+            self.rivals.note(format!("nodes of the cluster {theirs}"));
         }
         let both = heard.cluster.zip(self.cluster.get()).filter(|(theirs, ours)| theirs != *ours);
         if let Some((theirs, ours)) = both.filter(|_| !is_abroad && !heard.is_abroad) {

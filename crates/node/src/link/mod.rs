@@ -10,6 +10,7 @@ mod keys;
 mod line;
 mod parting;
 mod pulse;
+mod rivals;
 mod tls;
 
 #[cfg(test)]
@@ -48,6 +49,7 @@ pub use self::dialler::Dialler;
 use self::handshake::{Credentials, Proved, Side, crowded_out};
 pub use self::handshake::{Peer, WRONG_SECRET};
 pub use self::keys::{Keys, store_secret};
+pub use self::rivals::Rivals;
 
 /// The time allowed for connecting, and then for proving the secret, where someone waits for it.
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
@@ -163,6 +165,10 @@ impl Network {
             "give --cluster-id, which `quillpath init` prints for a new cluster and `quillpath \
              migrate` for one of an earlier release. `quillpath up` keeps it in cluster.id",
         )
+    }
+
+    pub fn rivals(&self) -> &Rivals {
+        &self.credentials.rivals
     }
 
     /// Lets links to this address lead to another cluster, since it is said to be another cell's.

@@ -211,8 +211,9 @@ fn parse(argv: &[OsString]) -> Result<(ArgMatches, Option<Config>), clap::Error>
         .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")))?;
     let flags = config.iter().flat_map(|it| &it.settings).flat_map(|it| &it.flags);
     let argv = argv.iter().cloned().chain(flags.map(OsString::from));
-    match command.try_get_matches_from(argv).map_err(variables::name_variable) {
-        Ok(matches) => Ok((matches, config)),
+    let parsed = command.try_get_matches_from(argv).map_err(crate::passwords::hide_in);
+    match parsed.map_err(variables::name_variable) {
+        Ok(matches) => variables::refuse_inherited_id(&matches).map(|()| (matches, config)),
         Err(error) => Err(config.iter().fold(error, |error, it| it.name_lines(error))),
     }
 }

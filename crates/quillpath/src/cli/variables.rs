@@ -99,6 +99,23 @@ fn with_variable(arg: Arg) -> Arg {
     }
 }
 
+/// `init` and `migrate` stamp a folder with the id, and a shell may still have another cluster's.
+pub fn refuse_inherited_id(matches: &ArgMatches) -> Result<(), clap::Error> {
+    let given = match matches.subcommand() {
+        Some(("init", given)) if !given.contains_id("routers") => given,
+        Some(("migrate", given)) => given,
+        _ => return Ok(()),
+    };
+    match given.value_source("cluster_id") {
+        Some(ValueSource::EnvVariable) => Err(clap::Error::raw(
+            clap::error::ErrorKind::ArgumentConflict,
+            "this command takes no id from QUILLPATH_CLUSTER_ID, which may be another cluster's or \
+             cell's. Unset it for a new id, or give --cluster-id if the folder is that cluster's\n",
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Templates of services and containers leave a variable empty to mean that it is not set.
 pub fn variable_set_for(flag: &str) -> Option<String> {
     let variable = format!("{PREFIX}{}", flag.replace('-', "_").to_uppercase());

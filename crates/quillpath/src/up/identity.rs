@@ -14,13 +14,47 @@ use quillpath_node::ledger::{found_in, has_ledger, retire_router};
 use quillpath_node::link::{LinkArgs, Network};
 use quillpath_node::mint::mint;
 use quillpath_node::stamp;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::Folder;
 use super::{Args, Node, Role, migration, parse_command_line};
 use crate::cli::Command;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Nodes that have lost their router dial it twice a second.
+const LISTENING_TIME: Duration = Duration::from_secs(2);
+const SECRET: &str = "cluster.secret";
+
+/// Call it before any secret is made, so that a secret with no id beside it is an earlier cluster's.
+pub fn draft(clusters: &[Args], folder: &Folder) -> Result<()> {
+    if has_secret(folder) || has_an_id(folder) || !folder.in_use().is_empty() {
+        return Ok(());
+    }
+    // `--join` needs a secret to be given.
+    let begins =
+        |it: &&Args| it.hosts.cluster_secret_file.is_none() && it.hosts.cluster_id.is_none();
+    clusters.iter().filter(begins).try_for_each(|args| {
+        let id: ClusterId = mint();
+        folder.write(&id_file(args, folder).with_extension("new"), format!("{id}\n").as_bytes())
+    })
+}
+
+fn has_secret(folder: &Folder) -> bool {
+    folder.path().join(SECRET).exists()
+}
+
+/// That of any cell counts, and so does a draft.
+fn has_an_id(folder: &Folder) -> bool {
+    let is_id = |name: &str| {
+        name.starts_with("cluster.") && (name.ends_with(".id") || name.ends_with(".new"))
+    };
+    let mut entries = fs::read_dir(folder.path()).into_iter().flatten().flatten();
+    entries.any(|it| it.file_name().to_str().is_some_and(is_id))
+}
+
+fn id_file(args: &Args, folder: &Folder) -> PathBuf {
+    folder.id_file(Some(&*args.prefix()).filter(|_| !args.cells.is_empty()))
+}
 
 /// Gives `--cluster-id` to the `nodes` of one cluster, and begins that cluster if it is new.
 pub async fn settle(args: &Args, folder: &Folder, nodes: &mut [Node]) -> Result<()> {
@@ -47,8 +81,7 @@ pub async fn settle(args: &Args, folder: &Folder, nodes: &mut [Node]) -> Result<
 async fn id_of(args: &Args, folder: &Folder, nodes: &[Node]) -> Result<Option<ClusterId>> {
     let given = args.hosts.cluster_id;
     let Some(first) = nodes.first().map(data_of).transpose()?.flatten() else { return Ok(given) };
-    let prefix = args.prefix();
-    let path = folder.id_file(Some(&*prefix).filter(|_| !args.cells.is_empty()));
+    let path = id_file(args, folder);
     if let Some(saved) = read(&path)? {
         let wanted = match given {
             None if !args.hosts.join.is_empty() => ask(args, &nodes[0]).await.ok(),
@@ -66,7 +99,11 @@ async fn id_of(args: &Args, folder: &Folder, nodes: &[Node]) -> Result<Option<Cl
         Some(given) => given,
         // The cluster has begun already, under a release without ids.
         None if args.hosts.join.is_empty() && migration::is_due(args, folder)? => mint(),
-        None if args.hosts.join.is_empty() => return begin(args, folder, &first, &path).map(Some),
+        None if args.hosts.join.is_empty() => {
+            ensure_all_are_of(read(&path.with_extension("new"))?, args, folder, &path)?;
+            ensure_no_forerunner(args, folder, &nodes[0]).await?;
+            return begin(folder, &first, &path).map(Some);
+        }
         None => keep_asking(args, &nodes[0]).await?,
     };
     ensure_all_are_of(Some(cluster), args, folder, &path)?;
@@ -74,11 +111,47 @@ async fn id_of(args: &Args, folder: &Folder, nodes: &[Node]) -> Result<Option<Cl
     Ok(Some(cluster))
 }
 
+/// A second id would leave the first cluster's other hosts, and their blocks, out of every command.
+async fn ensure_no_forerunner(args: &Args, folder: &Folder, router: &Node) -> Result<()> {
+    const ADVICE: &str = "To go on with that cluster, give --cluster-id, which is in the cluster.id \
+        of its other hosts";
+    if args.hosts.cluster_secret_file.is_none() {
+        if has_an_id(folder) {
+            return Ok(());
+        }
+        // A cell that is added needs the others' secret, and they tell it if its name is taken.
+        ensure!(
+            !args.place.cell_peers.is_empty(),
+            "{} has a {SECRET} but no cluster.id, so a cluster has been here. {ADVICE}. To begin a \
+             new one, delete that secret, or name it as --cluster-secret-file",
+            folder.path().display()
+        );
+    }
+    // Nobody can know a port that has just been drawn.
+    let (Command::Router(router), 1..) = (parse_command_line(router)?, args.port) else {
+        return Ok(());
+    };
+    let network = Network::new(&LinkArgs { cluster_id: None, ..router.node.link })?;
+    let mut listener = network.listen::<FromRouter, ToRouter>().await?;
+    let listening = async {
+        while network.rivals().all().is_empty() {
+            listener.accept().await;
+        }
+    };
+    _ = timeout(LISTENING_TIME, listening).await;
+    match network.rivals().all().first() {
+        Some(rivals) => bail!(
+            "{rivals} dial this host, so a cluster has been here. {ADVICE}. To begin a new one, stop \
+             those nodes"
+        ),
+        None => Ok(()),
+    }
+}
+
 /// The id is a draft until the first ledger is saved, so this is safe to kill and repeat.
-fn begin(args: &Args, folder: &Folder, router: &Path, path: &Path) -> Result<ClusterId> {
+fn begin(folder: &Folder, router: &Path, path: &Path) -> Result<ClusterId> {
     let draft = path.with_extension("new");
     let drafted = read(&draft)?;
-    ensure_all_are_of(drafted, args, folder, path)?;
     let cluster = drafted.unwrap_or_else(mint);
     folder.write(&draft, format!("{cluster}\n").as_bytes())?;
     if drafted.is_none() || !has_ledger(router)? {

@@ -103,6 +103,7 @@ impl Cluster {
                 );
             }
         }
+        identity::draft(&clusters, &folder)?;
         let (mut nodes, ports) = plan::plan(&clusters, args.stores, &folder)?;
         for alike in nodes.chunk_by_mut(|a, b| a.role == b.role) {
             // Only the parsed flags tell whether --router-arg or a variable has asked for TLS.

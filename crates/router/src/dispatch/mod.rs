@@ -185,7 +185,7 @@ impl Backend for Dispatcher {
     }
 
     fn is_behind(&self) -> bool {
-        !self.0.directory.has_caught_up()
+        self.0.directory.is_behind()
     }
 
     fn has_odd_tokenizer(&self, model: &ModelSpec) -> bool {

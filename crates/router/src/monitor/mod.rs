@@ -357,7 +357,8 @@ impl Monitor {
                 &served,
             )
         });
-        for trouble in cells.iter().filter_map(CellStatus::trouble).chain(barred).chain(unused) {
+        let abroad = cells.iter().filter_map(CellStatus::trouble).chain(self.directory.rivalries());
+        for trouble in abroad.chain(barred).chain(unused) {
             health.level = health.level.max(Level::Degraded);
             health.problems.push(trouble);
         }
