@@ -25,7 +25,7 @@ With `--stores 0` and no store's folder, such an `up` still waits, since that lo
 
 **Fix.** It waits in both histories, and the timer is gone. A router serves once another listed member vouches for the ledger, once a node runs under every member's name, or once the silent ones are forgotten. The word of just any node with a ledger no longer counts. Times of birth now only keep a copy from vouching for others.
 
-**Cost.** A router that restarts while every other router and store is down serves nobody until one returns, or until `node forget`. With two routers and no store, losing one for good and restarting the other needs that command. Any one live member is enough, so larger clusters rarely meet this.
+**Cost.** A router that restarts while every other router and store is down serves nobody until one returns, or until `node forget`. With two routers and no store, losing one for good and restarting the other needs that command. Any one live member is enough, so larger clusters rarely meet this. After a change of the cluster secret, a router also waits until another member has the new one.
 
 **What remains** is a backup from when the router was the only member, and backups of two members that vouch for each other. No node in reach then knows of anyone to wait for.
 

@@ -8,4 +8,6 @@
 
 The wiped store's `--routers` still has the new router's address, so commands could wait for every address in a node's flags. But the flag is the same if that router never started, or was retired long ago, and an address has no disk that could confirm or be forgotten. That is the weighing of addresses that stamps replaced. The router must also have been cut off all along, and an operator must have declared the wiped disk lost.
 
+Ending [the timer](restored_router_serves_alone.md) does not close this. The first router then waits for the store, but the wiped one runs under that name, and nothing that is left lists the new router.
+
 **Test.** `test_a_purge_waits_for_a_router_of_which_only_a_store_has_heard` passes while the store keeps its folder, and is expected to fail once that is wiped.

@@ -98,6 +98,7 @@ def test_an_odd_worker_never_defines_a_model_and_is_named(tmp_path):
         for node in [*cluster.routers, odd, right]:
             kill(node)
         start(router)
+        eventually(lambda: forget(router, cluster.routers[1].name) == 0, "the router to start")
         start(odd, "--profile", "full")
         problems = eventually(lambda: misconfigured(router), "the router to name the worker")
         assert list(problems) == [odd.name] and "--profile light" in problems[odd.name]
@@ -109,8 +110,6 @@ def test_an_odd_worker_never_defines_a_model_and_is_named(tmp_path):
         kill(router)
         start(router, "--data", tmp_path / "empty")
         eventually(lambda: status_of(f"{router.admin}/live") == 200, "the router to start")
-        forgetting = f"{router.admin}/node/forget", {"node": cluster.routers[1].name}
-        eventually(lambda: request(*forgetting).status == 200, "the dead router to be listed")
         eventually(lambda: misconfigured(router), "the router to name the worker again")
         assert complete(router, PROMPT).status == 503
         start(right)
@@ -270,6 +269,8 @@ def test_a_purge_reaches_every_tier_and_memo_and_nodes_that_were_down(tmp_path):
             kill(node)
         for node in [store, cluster.routers[0], cluster.workers[0]]:
             start(node)
+        first, dead = cluster.routers
+        eventually(lambda: forget(first, dead.name) == 0, "the router to start")
         eventually(lambda: blocks(store) == len(PROMPT) / 16, "the store to drop acme's blocks")
         assert store.holders("globex", PROMPT)
         assert sources(served(cluster.routers[0], KEYS["acme"]))["computed"] == len(PROMPT)

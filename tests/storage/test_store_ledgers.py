@@ -8,7 +8,7 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import live_at
-from tenancy import awaits, cached, list_keys, pending, purge, takes
+from tenancy import awaits, cached, forget, list_keys, pending, purge, takes
 from test_identity import empty, serves_nobody
 from test_members import write_checked
 from test_removals import PROMPT, WHOLE, remove
@@ -85,7 +85,10 @@ def test_a_restored_store_brings_a_removal_back_to_a_router_with_an_old_folder(n
     assert quillpath("store", "restore", "--data", store.data, "--from", backup).returncode == 0
     router.start(), worker.start()
     assert serves_nobody(router)
-    assert not is_turned_away(router, store.start()) and not takes(router.answers("/ready"), "a")
+    # The restored folder is another disk, which cannot speak for the lost one.
+    store.start()
+    assert serves_nobody(router) and forget(router, store.name) == 0
+    assert not is_turned_away(router, store) and not takes(router.answers("/ready"), "a")
 
 
 def test_an_unsealed_purge_holds_once_its_store_is_given_the_whole_secret(nodes):

@@ -217,7 +217,7 @@ SLIPS = {
     'key = "sk-a", name = "one" }': True,
     '{ key = "sk-a", name = "one", models = ["coder"] }': True,
     '{ key = "sk-new", name = "one", old = "sk-a" }': True,
-    '{ key = "sk-new", name = "sk-a" }': True,
+    '{ key = "sk-new", name = "sk-a" }': False,
     '# { key = "sk-a", name = "one" }': False,
 }
 

@@ -90,7 +90,7 @@ def test_usage_shares_and_spooled_lines_are_whole(old):
     usage, spool = (old.folder / "router-0" / it for it in ("usage.json", "unlogged.jsonl"))
     lines = spool.read_text().split() if old.release == "c50942ea" else []
     redate(usage)
-    router = start_with_router(old, "router-0")
+    router = start_with_router(old, "router-0", "store-0")
     assert "v2: 30%" in quillpath("share", "--model", "two", "--admin", router.admin).stdout
     eventually(lambda: not spool.exists(), "the spool to be written")
     assert old.logged(router) == [json.loads(it) for it in lines]

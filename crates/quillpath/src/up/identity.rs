@@ -27,16 +27,18 @@ const SECRET: &str = "cluster.secret";
 
 /// Call it before any secret is made, so that a secret with no id beside it is an earlier cluster's.
 pub fn draft(clusters: &[Args], folder: &Folder) -> Result<()> {
-    if has_secret(folder) || has_an_id(folder) || !folder.in_use().is_empty() {
+    if has_secret(folder) || has_an_id(folder) {
         return Ok(());
     }
-    // `--join` needs a secret to be given.
-    let begins =
-        |it: &&Args| it.hosts.cluster_secret_file.is_none() && it.hosts.cluster_id.is_none();
-    clusters.iter().filter(begins).try_for_each(|args| {
-        let id: ClusterId = mint();
-        folder.write(&id_file(args, folder).with_extension("new"), format!("{id}\n").as_bytes())
-    })
+    for args in clusters {
+        // `--join` needs a secret to be given.
+        let is_given = args.hosts.cluster_secret_file.is_some() || args.hosts.cluster_id.is_some();
+        if !is_given && !migration::is_due(args, folder)? {
+            let (id, draft): (ClusterId, _) = (mint(), id_file(args, folder).with_extension("new"));
+            folder.write(&draft, format!("{id}\n").as_bytes())?;
+        }
+    }
+    Ok(())
 }
 
 fn has_secret(folder: &Folder) -> bool {
