@@ -12,7 +12,6 @@ use rustix::io::Errno;
 
 use super::files::{Unused, open_to_write, write_tag};
 use super::folder::Free;
-use super::pending::Change;
 use super::shard::{Shard, State};
 use super::tag::TAG_BYTES;
 use quillpath_core::DIGEST_BYTES;
@@ -274,7 +273,7 @@ impl Shard {
         };
         match admitted {
             Ok(Written { added: Some(run), .. }) => {
-                state.pending.push(run, Change { offset: 0, records: <_>::default() });
+                state.queue_run(run, <_>::default());
                 self.metrics.written_blocks.inc_by(block.blocks() as u64);
                 self.metrics.new_bytes.inc_by(file.bytes.into());
                 return true;

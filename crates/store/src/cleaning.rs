@@ -78,7 +78,8 @@ impl Cleaner {
             self.level = self.level.min(live + room.batch() as u64);
         }
         self.level = self.level.max(live.min(most(free)));
-        state.takes_copies = live + room.batch() as u64 <= self.level.max(most(free));
+        let taken = live + state.pending.disk() + room.batch() as u64;
+        state.room_for_copies = self.level.max(most(free)).saturating_sub(taken);
         if live <= self.level {
             return false;
         }

@@ -58,7 +58,7 @@ pub async fn leave(
             sleep(PAUSE).await;
         }
     }
-    let left = leaving.blocks_left(|_| true).await;
+    let (read_all, left) = (ensure_all_is_read(shard), leaving.blocks_left(|_| true).await);
     let why =
         if is_late && limit.is_some() { "--handover-s ran out" } else { leaving.why(is_late) };
     if left > 0 && was_alone {
@@ -67,7 +67,17 @@ pub async fn leave(
         tracing::warn!("{left} blocks were not copied: {why}");
         bail!("{left} blocks are only in this store's folder. Start it again, or keep its disk");
     }
-    Ok(())
+    if was_alone { Ok(()) } else { read_all }
+}
+
+/// Ask this before counting what is left, since a repair adds blocks to the catalog.
+fn ensure_all_is_read(shard: &Shard) -> Result<()> {
+    let Some(path) = shard.state.lock().unread.clone() else { return Ok(()) };
+    bail!(
+        "this store cannot open {}, so it has not handed those blocks over. Keep its disk, and \
+         repair what its log names",
+        path.display()
+    )
 }
 
 /// Succeeds only once other stores keep every block. The store stays on the routers' lists unless they
@@ -86,6 +96,7 @@ pub async fn retire(
             leaving.withdraw().await;
         }
         let is_late = !ends_in_time(leaving.round(), None, progress).await;
+        ensure_all_is_read(shard)?;
         let left = leaving.blocks_left(|run| is_last || run < leaving.first_new).await;
         ensure!(left == 0, "{left} blocks are only in this store: {}", leaving.why(is_late));
     }

@@ -13,6 +13,7 @@ mod folder;
 mod gate;
 mod handover;
 mod heads;
+mod keeping;
 mod leaving;
 mod log;
 mod mark;
@@ -51,7 +52,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stamp::{DiskRole, Pedigree};
 use quillpath_core::wire::Role;
@@ -164,7 +165,14 @@ pub async fn run(args: Args) -> Result<()> {
     let shard = tokio::select! {
         biased;
         shard = start => shard?,
-        () = &mut stop => return Ok(()),
+        () = &mut stop => {
+            ensure!(
+                args.handover_s == Some(0),
+                "this store has not opened {}, so it has handed no block over. Keep its disk",
+                args.data.display()
+            );
+            return Ok(());
+        }
     };
     let listener = network.listen().await?;
     let peers = Peers::new(&network, &args.holder.name(), uplink.stores());

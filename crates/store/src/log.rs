@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -132,6 +133,11 @@ impl Log {
     /// Whether every segment was read.
     pub fn is_whole(&self) -> bool {
         self.unread.is_empty()
+    }
+
+    /// The records of the first segment that was not.
+    pub(crate) fn first_unread(&self) -> Option<PathBuf> {
+        self.unread.first().map(|&number| self.folder.segment_files(number)[0].clone())
     }
 
     /// The lengths of each segment's records and heads that this log has synced.

@@ -27,10 +27,17 @@ impl Change {
 
 pub type Changes = SmallVec<[Change; 1]>;
 
+struct Queued {
+    run: RunRef,
+    changes: Changes,
+    /// What it will add to the runs that the log holds.
+    disk: u64,
+}
+
 #[derive(Default)]
 pub struct Pending {
     /// In the order of ids, so that no run reaches the disk before its parent.
-    changes: BTreeMap<RunId, (RunRef, Changes)>,
+    changes: BTreeMap<RunId, Queued>,
     /// Places that no run needs any more. Never longer than the disk has runs.
     pub freed: Vec<(Place, Size)>,
     /// Runs whose heads on disk lack their owner.
@@ -38,11 +45,17 @@ pub struct Pending {
     /// Oldest first.
     pub unused: VecDeque<Unused>,
     bytes: usize,
+    disk: u64,
 }
 
 impl Pending {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// What the new runs will take in the log.
+    pub fn disk(&self) -> u64 {
+        self.disk
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,17 +71,26 @@ impl Pending {
 
     /// A run's changes, oldest first.
     pub fn of(&self, id: RunId) -> Changes {
-        self.changes.get(&id).map_or_else(Changes::new, |(_, changes)| changes.clone())
+        self.changes.get(&id).map_or_else(Changes::new, |it| it.changes.clone())
     }
 
     /// The runs that have changes. They stay here until they are [`done`](Self::done).
     pub fn runs(&self) -> impl Iterator<Item = RunRef> + '_ {
-        self.changes.values().map(|(run, _)| *run)
+        self.changes.values().map(|it| it.run)
     }
 
     pub fn push(&mut self, run: RunRef, change: Change) {
         self.bytes += change.cost();
-        self.changes.entry(run.id).or_insert_with(|| (run, Changes::new())).1.push(change);
+        let empty = || Queued { run, changes: Changes::new(), disk: 0 };
+        self.changes.entry(run.id).or_insert_with(empty).changes.push(change);
+    }
+
+    /// Queues all of a new run's records, which will take so much `disk`.
+    pub fn push_new(&mut self, run: RunRef, records: Bytes, disk: u64) {
+        let change = Change { offset: 0, records };
+        self.bytes += change.cost();
+        self.disk += disk;
+        self.changes.insert(run.id, Queued { run, changes: [change].into(), disk });
     }
 
     pub fn remove(&mut self, run: Removed) {
@@ -79,7 +101,8 @@ impl Pending {
 
     /// Forgets a run's first `count` changes.
     pub fn done(&mut self, id: RunId, count: usize) {
-        let Some((_, changes)) = self.changes.get_mut(&id) else { return };
+        let Some(Queued { changes, disk, .. }) = self.changes.get_mut(&id) else { return };
+        self.disk -= std::mem::take(disk);
         self.bytes -= changes.drain(..count.min(changes.len())).map(|it| it.cost()).sum::<usize>();
         if changes.is_empty() {
             self.changes.remove(&id);

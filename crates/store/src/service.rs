@@ -129,6 +129,7 @@ impl Service {
                 reply(FromStore::Held { id, blocks: shard.offer_in_use(&chunks) });
             }
             ToStore::HandOver { id, chunks } => {
+                shard.drop_damaged(&chunks).await;
                 self.answer_offer(id, reply, || shard.offer(&chunks, false)).await;
             }
             ToStore::OfferCopies { id, chunks, in_use } => {
@@ -142,8 +143,8 @@ impl Service {
             ToStore::Keep { id, home, chunks, for_good } => {
                 reply(FromStore::Held { id, blocks: self.keep(&home, &chunks, for_good).await });
             }
-            ToStore::Provisional(_) | ToStore::Copy { in_use: false, .. }
-                if !shard.state.lock().takes_copies => {}
+            ToStore::Provisional(chunk) | ToStore::Copy { chunk, in_use: false }
+                if !shard.state.lock().has_room_for(&chunk) => {}
             ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
             // A store cannot check records, so a copy replaces none.
             ToStore::Copy { chunk, in_use } => extend(shard, &chunk, Catalog::write_copy(in_use)),
@@ -181,14 +182,15 @@ impl Service {
         if *home != *self.peers.name || !self.is_open_once(|_| true).await {
             return Vec::new();
         }
-        let (held, written) = self.shard.update(|state| {
+        let written = self.shard.update(|state| {
             state.to_sync.end = state.catalog.next_id();
-            (state.catalog.confirm(chunks, for_good), state.to_sync.end)
+            state.to_sync.end
         });
         self.shard.wake_writer.notify_one();
         let is_durable = self.sync_files(chunks).await
             && self.is_open_once(|state| state.to_sync.start >= written).await;
-        if is_durable { held } else { Vec::new() }
+        // Only now, since writing the queue may have evicted some of them.
+        if is_durable { self.shard.confirm(chunks, for_good, written) } else { Vec::new() }
     }
 
     async fn sync_files(&self, chunks: &[ChunkOffer]) -> bool {

@@ -5,17 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use quillpath_catalog::{Admit, Catalog, Rejected, RunId, RunRef};
+use quillpath_catalog::{Admit, Catalog, Rejected, RunId, RunRef, Size};
 use quillpath_core::Seeds;
 use quillpath_core::ledger::Retired;
 use quillpath_core::model::ModelSpec;
@@ -93,8 +94,10 @@ pub(super) struct State {
     /// The catalog or the disk may still have blocks of owners that are gone.
     pub is_purging: bool,
     pub takes_writes: bool,
-    /// The disk has room for other stores' runs.
-    pub takes_copies: bool,
+    /// The disk that is left for other stores' runs, once the queue has been written.
+    pub room_for_copies: u64,
+    /// A file or folder that could not be opened, so the catalog may lack blocks that the disk has.
+    pub unread: Option<PathBuf>,
     /// The log has said within this hour that the disk is short.
     pub has_told_shortage: bool,
     /// The files that are being received.
@@ -109,6 +112,19 @@ pub(super) struct State {
 }
 
 impl State {
+    /// Queues a run that the catalog has just added.
+    pub fn queue_run(&mut self, run: RunRef, records: Bytes) {
+        let disk = cost(self.catalog.size_of(run).expect("the run is held"));
+        self.room_for_copies = self.room_for_copies.saturating_sub(disk);
+        self.pending.push_new(run, records, disk);
+    }
+
+    /// Whether the log can take `write` with no eviction.
+    pub fn has_room_for(&self, write: &ChunkWrite) -> bool {
+        let heads = cost(Size { blocks: write.blocks() as u8, record_bytes: 0 });
+        write.records.len() as u64 + heads <= self.room_for_copies
+    }
+
     /// Whose blocks are being erased, if any are.
     pub fn purge(&self) -> Option<Gone> {
         self.is_purging.then(|| self.gone.clone())
@@ -168,7 +184,8 @@ impl Shard {
                 gone: Gone::default(),
                 is_purging: false,
                 takes_writes: false,
-                takes_copies: true,
+                room_for_copies: u64::MAX,
+                unread: Some(data.into()),
                 has_told_shortage: false,
                 arriving: Vec::new(),
                 unreadable: BTreeMap::new(),
@@ -291,7 +308,7 @@ impl Shard {
         }
         if let Some(run) = written.added {
             self.metrics.written_blocks.inc_by(new_blocks as u64);
-            state.pending.push(run, Change { offset: 0, records });
+            state.queue_run(run, records);
         }
         Ok(())
     }

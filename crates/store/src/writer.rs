@@ -360,7 +360,7 @@ impl Shard {
             catalog.succeed(&state.catalog);
             (state.pending, state.takes_writes) = (Pending::default(), true);
             state.is_purging |= state.gone != <_>::default();
-            state.to_sync.start = RunId(0);
+            (state.to_sync.start, state.unread) = (RunId(0), log.first_unread());
             let files = std::mem::replace(&mut state.files, log.files().collect());
             (std::mem::replace(&mut state.catalog, catalog), files)
         });

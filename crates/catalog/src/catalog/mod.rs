@@ -632,6 +632,10 @@ impl Catalog {
         self.extracts(&self.path(&read.name), read.skip)
     }
 
+    pub fn size_of(&self, run: RunRef) -> Option<Size> {
+        self.runs.get(run).map(Run::size)
+    }
+
     /// All of a run's records.
     pub fn whole(&self, run: RunRef) -> Option<Extract> {
         self.runs.get(run).map(|held| self.extract(run.slot, 0..held.fingerprints.len()))
