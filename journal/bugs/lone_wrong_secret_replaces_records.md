@@ -10,6 +10,6 @@
 
 **Test.** `test_a_lone_worker_with_another_block_secret_spoils_no_stored_block`, and `test_workers_find_their_own_stored_blocks_after_each_change_of_the_block_secret`.
 
-**Cost.** One more lookup for each chunk that is read, offered or written. A write that meets held blocks reads them first. Routers index only the original, so it is kept for as long as its twin is used, and such prompts take twice the room.
+**Cost.** One more lookup for each chunk that is read, offered or written. A write that meets held blocks reads them first. At first routers indexed only the original, so such prompts took twice the room. `../secrets-between-stores.md` ended that.
 
 **Other ways.** Refusing such writes would let a wrong worker's records spoil a hot prompt for good, and make a deliberate change impossible. Mixing the secret into every name would have lost all that earlier releases stored.

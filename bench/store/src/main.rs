@@ -68,7 +68,7 @@ impl Client {
     /// Uses runs as a worker that evicts them does, whether or not they are held.
     async fn offer(&mut self, runs: impl Iterator<Item = u64>) -> Result<()> {
         let last = |keys: Vec<BlockKey>| ChunkName::Last(keys[keys.len() - 1].short_hash());
-        let offer = |name| ChunkOffer { name, label: Label::default() };
+        let offer = |name| ChunkOffer::new(name, Label::default());
         let chunks = runs.map(run).map(last).map(offer).collect();
         self.sender.send(&ToStore::Offer { id: FetchId(0), chunks })?;
         self.receiver.recv().await.map(drop).context("the store hung up")

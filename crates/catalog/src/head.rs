@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use super::RunId;
-use quillpath_core::wire::{Label, ShortKey, packed, short_hash};
+use quillpath_core::wire::{Keying, Label, ShortKey, packed, short_hash};
 use quillpath_core::{CHUNK_BLOCKS, ShortHash};
 
 /// The last quarter of a key. It only tells where two prompts with the same first key part: a false
@@ -83,6 +83,9 @@ pub struct Head {
     /// On disk it follows the rest only if there is one, so other heads are as they always were.
     #[serde(skip)]
     pub file: Option<Filed>,
+    /// On disk it is noted apart from the heads.
+    #[serde(skip)]
+    pub keying: Option<Keying>,
 }
 
 impl Head {

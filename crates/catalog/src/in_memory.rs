@@ -18,9 +18,11 @@ impl InMemory {
 
     pub fn serve(&mut self, request: ToStore) -> Vec<FromStore> {
         match request {
-            ToStore::Read { id, chunks } | ToStore::Find { id, chunks } => (chunks.iter().rev())
-                .map(|it| FromStore::Records { id, chunk: it.chunk, records: self.read(it) })
-                .collect(),
+            ToStore::Read { id, chunks } | ToStore::Find { id, chunks, .. } => {
+                (chunks.iter().rev())
+                    .map(|it| FromStore::Records { id, chunk: it.chunk, records: self.read(it) })
+                    .collect()
+            }
             ToStore::Offer { id, chunks } | ToStore::HandOver { id, chunks } => {
                 vec![FromStore::Held { id, blocks: self.catalog.offer(&chunks) }]
             }

@@ -112,7 +112,7 @@ proptest! {
             let wanted = &keys[skip..held.max(skip)];
             match action {
                 0 => {
-                    let offer = ChunkOffer { name: read.name, label: REUSED };
+                    let offer = ChunkOffer::new(read.name, REUSED);
                     prop_assert_eq!(catalog.offer(&[offer]), [held as u8]);
                     naive.touch(&keys);
                 }
@@ -360,7 +360,7 @@ fn a_move_takes_only_free_room_and_a_removal_the_place_of_the_coldest() {
     let mut catalog = Catalog::new(1_000);
     fill(&mut catalog, "acme", false, 0..99);
     lend(&mut catalog, 100..111);
-    let offer = |n| ChunkOffer { name: read(&chain(&[n], 10), 0).name, label: REUSED };
+    let offer = |n| ChunkOffer::new(read(&chain(&[n], 10), 0).name, REUSED);
     assert_eq!(catalog.keep(&[0, 109, 110, 111].map(offer)), [10, 0, 10, 0]);
     assert_eq!((catalog.provisional_blocks(), count_held(&catalog, 0..99)), (90, 99));
     while catalog.adopt() {}
@@ -452,7 +452,7 @@ fn an_offer_gives_an_owner_to_blocks_that_had_none() {
     let chunks = [1, 2].map(|n| chain(&[n], 10));
     chunks.iter().for_each(|keys| _ = catalog.write(&write(keys, 0, 0)));
     let label = Label { owner: Some(Tenant::new("acme").owner()), reused: false };
-    catalog.offer(&[ChunkOffer { name: read(&chunks[0], 0).name, label }]);
+    catalog.offer(&[ChunkOffer::new(read(&chunks[0], 0).name, label)]);
     while catalog.purge(|owner| owner.is_none(), 1) {}
     assert_eq!(chunks.map(|keys| held(&catalog, &keys)), [10, 0]);
 }
@@ -514,7 +514,7 @@ fn an_idle_copy_takes_only_free_room_and_is_the_first_to_go() {
     (0..2).for_each(|n| put(&mut catalog, Catalog::write, n).unwrap());
     (2..4).for_each(|n| put(&mut catalog, Catalog::write_copy(false), n).unwrap());
     assert_eq!(put(&mut catalog, Catalog::write_copy(false), 4), Err(Rejected::Full));
-    let offer = |n: usize| [ChunkOffer { name: read(&chains[n], 0).name, label: REUSED }];
+    let offer = |n: usize| [ChunkOffer::new(read(&chains[n], 0).name, REUSED)];
     catalog.offer_copies(&offer(3), false);
     put(&mut catalog, Catalog::write, 5).unwrap();
     assert_eq!(holdings(&catalog), [10, 10, 10, 0, 0, 10, 0]);
@@ -526,7 +526,7 @@ fn an_idle_copy_takes_only_free_room_and_is_the_first_to_go() {
 #[test]
 fn only_workers_uses_are_passed_on() {
     let (mut catalog, keys) = (Catalog::new(100), chain(&[1], 20));
-    let offer = [ChunkOffer { name: read(&keys, 0).name, label: REUSED }];
+    let offer = [ChunkOffer::new(read(&keys, 0).name, REUSED)];
     catalog.take_used();
     Catalog::write_copy(true)(&mut catalog, &write(&keys[..10], 0, 10)).unwrap();
     catalog.offer_copies(&offer, true);

@@ -176,6 +176,16 @@ impl Chain {
         let skip = (keys.len() - self.layout.keys_per_block()) as u8;
         let (first, last) = (self.home(block), self.keys[block].short_hash());
         let Self { label, seed, .. } = *self;
-        ChunkWrite { label, first, last, keys, skip, records: <_>::default(), seed, used_at: 0 }
+        ChunkWrite {
+            label,
+            first,
+            last,
+            keys,
+            skip,
+            records: <_>::default(),
+            seed,
+            used_at: 0,
+            keying: None,
+        }
     }
 }

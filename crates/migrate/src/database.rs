@@ -192,6 +192,7 @@ fn convert(id: RunId, bytes: &[u8]) -> Option<Head> {
     };
     Some(Head {
         file: None,
+        keying: None,
         id,
         origin,
         first: ShortKey::of(&[old.first])[0],

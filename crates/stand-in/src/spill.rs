@@ -212,7 +212,7 @@ impl Spill {
         let offer = |chunk: &Chunk| {
             let keys = || ChunkName::Keys(ShortKey::of(&chunk.span.keys));
             let name = if by_keys { keys() } else { ChunkName::Last(last(chunk)) };
-            ChunkOffer { name, label: label(chunk) }
+            ChunkOffer::new(name, label(chunk))
         };
         let (id, offers) = (out.fetch_id(), chunks.iter().map(offer).collect());
         out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: offers }));

@@ -147,7 +147,11 @@ pub async fn list(shard: &Shard, is_wanted: impl Fn(&Listed) -> bool) -> Vec<Lis
 }
 
 fn offer(write: &ChunkWrite) -> ChunkOffer {
-    ChunkOffer { name: ChunkName::Keys(write.keys.clone()), label: write.label }
+    ChunkOffer {
+        name: ChunkName::Keys(write.keys.clone()),
+        label: write.label,
+        keying: write.keying,
+    }
 }
 
 /// Copies runs until `store` is full, and tells `arrived` of each that it has. Returns whether it

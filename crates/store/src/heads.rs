@@ -1,10 +1,12 @@
 //! A segment's file of heads: a row of entries, each with a checksum of its own.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use quillpath_catalog::Head;
 use quillpath_core::Owner;
+use quillpath_core::wire::Keying;
 use serde::{Deserialize, Serialize};
 
 use super::tag::TAG_BYTES;
@@ -12,6 +14,8 @@ use super::tag::TAG_BYTES;
 pub const CHECKSUM_BYTES: usize = 4;
 /// More than the longest entry. It bounds the search for the next entry after damage.
 const MAX_ENTRY_BYTES: usize = 400;
+/// No run lies at this offset.
+const NO_RUN: u32 = u32::MAX;
 
 /// On disk, an entry is its length in two bytes, itself and its head's file in postcard, and a checksum.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +26,10 @@ pub enum Entry {
     Freed(u32),
     /// So many bytes of records were erased with their heads, so no head is missing for them.
     Erased(u64),
+    /// The runs from this offset on have this keying, up to the next such entry. On disk it follows a
+    /// `Freed` of [`NO_RUN`], so 0.3.0 passes over it.
+    #[serde(skip)]
+    Keyed(u32, Option<Keying>),
 }
 
 impl Entry {
@@ -30,6 +38,9 @@ impl Entry {
         let body = match self {
             Self::Stored(_, Head { file: Some(file), .. }) => {
                 postcard::to_slice(&(self, file), &mut buffer)
+            }
+            Self::Keyed(from, keying) => {
+                postcard::to_slice(&(Self::Freed(NO_RUN), from, keying), &mut buffer)
             }
             _ => postcard::to_slice(self, &mut buffer),
         };
@@ -47,9 +58,14 @@ impl Entry {
         if length > MAX_ENTRY_BYTES || *rest.first_chunk()? != crc32fast::hash(body).to_le_bytes() {
             return None;
         }
-        let (mut entry, file) = postcard::take_from_bytes(body).ok()?;
-        if let (Self::Stored(_, head), [_, ..]) = (&mut entry, file) {
-            head.file = Some(postcard::from_bytes(file).ok()?);
+        let (mut entry, more) = postcard::take_from_bytes(body).ok()?;
+        match (&mut entry, more) {
+            (Self::Stored(_, head), [_, ..]) => head.file = Some(postcard::from_bytes(more).ok()?),
+            (Self::Freed(NO_RUN), [_, ..]) => {
+                let (from, keying) = postcard::from_bytes(more).ok()?;
+                entry = Self::Keyed(from, keying);
+            }
+            _ => {}
         }
         Some((entry, size_of::<u16>() + length + CHECKSUM_BYTES))
     }
@@ -73,6 +89,8 @@ pub struct Heads {
     pub freed: HashSet<u32>,
     /// The heads that replace earlier ones, by their offsets.
     replacing: HashMap<u32, Head>,
+    /// By the offsets at which they begin.
+    keyings: BTreeMap<u32, Option<Keying>>,
     /// Where the records of the last whole run end.
     end: u64,
     /// The bytes of records that whole runs take, with their tags.
@@ -106,7 +124,12 @@ impl Heads {
                 Entry::Stored(_, head) => _ = heads.lack_records.insert(head.label.owner),
                 Entry::Freed(offset) => _ = heads.freed.insert(offset),
                 Entry::Erased(bytes) => erased = bytes,
+                Entry::Keyed(from, keying) => _ = heads.keyings.insert(from, keying),
             }
+        }
+        if heads.is_damaged {
+            // The entry that ends one of them may be lost.
+            heads.keyings.clear();
         }
         heads.is_cut = heads.bytes[parsed..].iter().any(|&byte| byte != 0);
         heads.is_whole =
@@ -122,7 +145,8 @@ impl Heads {
             let Range { start, end } = extent(offset, &head);
             (start >= next && end <= self.end).then(|| {
                 next = end;
-                (offset, self.replacing.get(&offset).cloned().unwrap_or(head))
+                let keying = self.keyings.range(..=offset).next_back().and_then(|it| *it.1);
+                (offset, Head { keying, ..self.replacing.get(&offset).cloned().unwrap_or(head) })
             })
         })
     }
@@ -141,4 +165,21 @@ fn with_tag(after: u64, run: Range<u64>) -> Range<u64> {
 /// The same for runs that are in order.
 pub fn with_tags(runs: impl Iterator<Item = Range<u64>>) -> impl Iterator<Item = Range<u64>> {
     runs.scan(0, |after, run| Some(with_tag(std::mem::replace(after, run.end), run)))
+}
+
+#[cfg(test)]
+mod tests {
+    use quillpath_core::wire::SecretId;
+
+    use super::*;
+
+    #[test]
+    fn a_note_of_a_secret_is_one_of_no_run_to_an_earlier_release() {
+        let (keying, mut bytes) = (Some(Keying { secret: SecretId(7), is_twin: true }), Vec::new());
+        Entry::Keyed(25, keying).encode(&mut bytes);
+        assert!(matches!(Entry::decode(&bytes), Some((Entry::Keyed(25, it), _)) if it == keying));
+        // Release 0.3.0 reads only this much of an entry that is no head.
+        let (earlier, _) = postcard::take_from_bytes(&bytes[size_of::<u16>()..]).unwrap();
+        assert!(matches!(earlier, Entry::Freed(NO_RUN)));
+    }
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quillpath_catalog::Arrival;
 use quillpath_core::placement::Placement;
 use quillpath_core::wire::{
-    ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Member, ToStore,
+    ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Member, SecretId, ToStore,
 };
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
@@ -148,10 +148,16 @@ impl Peers {
 
     /// Asks every other store for the chunks, since a chunk's old home depends on who was there at
     /// the time. Each question is a few bytes. Returns the numbers of the chunks that none has.
-    pub async fn find(&self, chunks: Vec<ChunkRead>, found: impl Fn(u32, Bytes)) -> BTreeSet<u32> {
+    pub async fn find(
+        &self,
+        chunks: Vec<ChunkRead>,
+        secret: Option<SecretId>,
+        found: impl Fn(u32, Bytes),
+    ) -> BTreeSet<u32> {
         let mut missing: BTreeSet<u32> = chunks.iter().map(|read| read.chunk).collect();
         let stores = self.others();
-        let mut replies = self.ask(&stores, |id| ToStore::Find { id, chunks: chunks.clone() });
+        let mut replies =
+            self.ask(&stores, |id| ToStore::Find { id, chunks: chunks.clone(), secret });
         let gather = async {
             for _ in 0..stores.len() * chunks.len() {
                 let Some(FromStore::Records { chunk, records, .. }) = replies.receiver.recv().await

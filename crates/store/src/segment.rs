@@ -18,6 +18,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use quillpath_catalog::{Extract, Head, Place, RunId};
 use quillpath_core::Owner;
+use quillpath_core::wire::Keying;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{ReadWriteFlags, preadv2};
 
@@ -103,6 +104,8 @@ pub struct Segment {
     freed: Vec<u32>,
     /// Entries that give runs an owner, and are not yet on disk.
     labels: Vec<u8>,
+    /// That of the last run that was appended.
+    keying: Option<Keying>,
     /// When each file was last changed, as far as this store knows.
     modified: [Option<SystemTime>; 2],
     /// Another program has written to the files, so nothing that is known of them is sure.
@@ -136,6 +139,7 @@ impl Segment {
             synced: [0; 2],
             freed: Vec::new(),
             labels: Vec::new(),
+            keying: None,
             modified: [None; 2],
             is_touched: false,
         }
@@ -239,7 +243,7 @@ impl Segment {
     }
 
     pub fn append(&mut self, runs: Vec<(Head, Bytes)>) -> io::Result<Vec<Place>> {
-        let (end, mut entries) = (self.records_bytes, Vec::new());
+        let (end, mut entries, mut keying) = (self.records_bytes, Vec::new(), self.keying);
         let (mut places, mut at) = (Vec::with_capacity(runs.len()), end);
         self.owners.extend(runs.iter().map(|(head, _)| head.label.owner));
         let written = self.change(RECORDS, |it| {
@@ -252,6 +256,9 @@ impl Segment {
                 let offset = (at + sealed.len() as u64) as u32;
                 sealed.extend_from_slice(&records);
                 sealed.extend(checksum(head.id, &records));
+                if std::mem::replace(&mut keying, head.keying) != keying {
+                    Entry::Keyed(offset, keying).encode(&mut entries);
+                }
                 Entry::Stored(offset, head).encode(&mut entries);
                 places.push(it.place(offset));
                 if sealed.len() >= WRITE_BYTES || places.len() == count {
@@ -272,7 +279,7 @@ impl Segment {
             self.records_bytes = at;
             self.has_strays |= written.is_err();
         }
-        written.map(|()| places)
+        written.inspect(|()| self.keying = keying).map(|()| places)
     }
 
     fn append_entries(&mut self, entries: &[u8]) -> io::Result<()> {
@@ -403,7 +410,7 @@ impl Segment {
     fn scrub_heads(&mut self, heads: &Heads, is_theirs: impl Fn(u32) -> bool) -> io::Result<()> {
         let kept = Entry::all(&heads.bytes).filter(|(entry, _)| match entry {
             Entry::Stored(offset, _) => !is_theirs(*offset),
-            Entry::Freed(_) => true,
+            Entry::Freed(_) | Entry::Keyed(..) => true,
             Entry::Erased(_) => false,
         });
         let (file, kept) = (self.heads()?, kept.map(|(_, at)| at.start as u64..at.end as u64));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use quillpath_catalog::Catalog;
-use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, ToStore};
+use quillpath_core::wire::{ChunkOffer, ChunkRead, FetchId, FromStore, SecretId, ToStore};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
@@ -17,7 +17,7 @@ use super::peers::Peers;
 use super::reader::{Reply, nothing};
 use super::retiring::Retirement;
 use super::shard::{MAX_QUEUED_BYTES, Shard, State};
-use super::twins::{Twins, extend};
+use super::twins::extend;
 use super::{handover, leaving};
 use quillpath_node::link::{Listener, Receiver, Sender};
 use quillpath_node::uplink::Uplink;
@@ -101,39 +101,41 @@ impl Service {
         let link = sender.clone();
         // A closed link ends the loop below.
         let reply: Reply = Arc::new(move |answer| _ = link.send(&answer));
-        let mut twins = None;
+        let mut secret = None;
         while let Some(message) = receiver.recv().await {
-            self.handle(message, &mut twins, &reply).await;
+            self.handle(message, &mut secret, &reply).await;
             sender.drain_to(MAX_UNREAD_BYTES).await;
         }
     }
 
-    async fn handle(&self, message: ToStore, twins: &mut Option<Twins>, reply: &Reply) {
+    /// `secret` is that of the worker at the other end.
+    async fn handle(&self, message: ToStore, secret: &mut Option<SecretId>, reply: &Reply) {
         let shard = &self.shard;
         match message {
-            ToStore::Secret(id) => *twins = Some(Twins::of(id)),
+            ToStore::Secret(id) => *secret = Some(id),
             ToStore::Greet { id, name } if *name == *self.peers.name => {
                 reply(FromStore::Held { id, blocks: Vec::new() });
             }
             ToStore::Greet { .. } => {}
-            ToStore::Read { id, mut chunks } => {
-                twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
-                self.search(id, shard.read(id, chunks, reply), reply);
+            ToStore::Read { id, chunks } => {
+                self.search(id, shard.read_under(*secret, id, chunks, reply), *secret, reply);
             }
-            ToStore::Find { id, mut chunks } => {
-                twins.inspect(|it| it.redirect_reads(shard, &mut chunks));
-                shard.read(id, chunks, reply).iter().for_each(|it| reply(nothing(id, it.chunk)));
+            ToStore::Find { id, chunks, secret: given } => {
+                let unfound = shard.read_under(given.or(*secret), id, chunks, reply);
+                unfound.iter().for_each(|it| reply(nothing(id, it.chunk)));
             }
             ToStore::Offer { id, mut chunks } => {
-                twins.inspect(|it| it.redirect_offers(shard, &mut chunks));
+                secret.inspect(|&it| shard.rename_for_worker(it, &mut chunks));
                 reply(FromStore::Held { id, blocks: shard.offer_in_use(&chunks) });
             }
             ToStore::HandOver { id, chunks } => {
+                let chunks = shard.renamed(chunks);
                 shard.drop_damaged(&chunks).await;
                 self.answer_offer(id, reply, || shard.offer(&chunks, false)).await;
             }
             ToStore::OfferCopies { id, chunks, in_use } => {
                 let count = || {
+                    let chunks = shard.renamed(chunks);
                     let mut counts = shard.offer(&chunks, in_use);
                     shard.decline_gone(&chunks, &mut counts);
                     counts
@@ -141,15 +143,20 @@ impl Service {
                 self.answer_offer(id, reply, count).await;
             }
             ToStore::Keep { id, home, chunks, for_good } => {
-                reply(FromStore::Held { id, blocks: self.keep(&home, &chunks, for_good).await });
+                let blocks = self.keep(&home, &shard.renamed(chunks), for_good).await;
+                reply(FromStore::Held { id, blocks });
             }
             ToStore::Provisional(chunk) | ToStore::Copy { chunk, in_use: false }
                 if !shard.state.lock().has_room_for(&chunk) => {}
-            ToStore::Provisional(chunk) => _ = shard.write(chunk, Catalog::write_provisional),
+            ToStore::Provisional(chunk) => {
+                shard.write(shard.renamed_write(chunk), Catalog::write_provisional);
+            }
             // A store cannot check records, so a copy replaces none.
-            ToStore::Copy { chunk, in_use } => extend(shard, &chunk, Catalog::write_copy(in_use)),
-            ToStore::Write { id, chunk } => match twins {
-                Some(twins) => twins.write(shard, id, chunk, reply),
+            ToStore::Copy { chunk, in_use } => {
+                extend(shard, &shard.renamed_write(chunk), Catalog::write_copy(in_use));
+            }
+            ToStore::Write { id, chunk } => match *secret {
+                Some(secret) => shard.write_under(secret, id, chunk, reply),
                 None => shard.write_for_worker(id, chunk, reply),
             },
         }
@@ -202,7 +209,7 @@ impl Service {
     }
 
     /// If the stores have changed since these chunks were written, another one may have them.
-    fn search(&self, id: FetchId, chunks: Vec<ChunkRead>, reply: &Reply) {
+    fn search(&self, id: FetchId, chunks: Vec<ChunkRead>, secret: Option<SecretId>, reply: &Reply) {
         if chunks.is_empty() {
             return;
         }
@@ -216,7 +223,7 @@ impl Service {
                 found.inc();
                 reply(FromStore::Records { id, chunk, records });
             };
-            for chunk in peers.find(chunks, pass_on).await {
+            for chunk in peers.find(chunks, secret, pass_on).await {
                 reply(nothing(id, chunk));
             }
             drop(permit);

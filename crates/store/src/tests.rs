@@ -191,7 +191,7 @@ fn a_prompts_later_chunks_are_evicted_first() {
     let keys = chunk(1, 1, 192);
     let store = Store::open(dir.path(), 192);
     keys.chunks(64).for_each(|keys| store.write(keys));
-    let offer = |keys| ChunkOffer { name: read(keys, 0).name, label: Label::default() };
+    let offer = |keys| ChunkOffer::new(read(keys, 0).name, Label::default());
     store.0.offer_in_use(&keys.chunks(64).map(offer).collect::<Vec<_>>());
     store.write(&chunk(2, 1, 64));
     assert_eq!(store.held(&keys), 128);
@@ -491,7 +491,7 @@ fn a_purge_wipes_its_tenant_from_disk_and_no_other_even_after_a_restart() {
         store.write_for("globex", other);
         store.settle();
         for (tenant, keys) in [("acme", named_purged), ("globex", named_other)] {
-            store.0.offer_in_use(&[ChunkOffer { name: read(keys, 0).name, label: label(tenant) }]);
+            store.0.offer_in_use(&[ChunkOffer::new(read(keys, 0).name, label(tenant))]);
         }
         if restarts {
             drop(store);

@@ -1,106 +1,105 @@
-//! Keeps the records of workers with different block secrets apart.
+//! Sends each worker's reads and writes to the records of its own block secret.
 //!
-//! A worker takes records under another secret for damaged, and writes its own over them. A store
-//! cannot tell a wrong secret from one that was changed on purpose, so it keeps both. A write that
-//! brings the same blocks with other digests goes to the chunk's *twin*: an ordinary chunk on the same
-//! store, whose first key and last hash are mixed with the writer's secret's id. From then on, workers
-//! with that secret use the twin. Routers know only the original, so that is kept up too.
+//! A store cannot tell a wrong secret from one that was changed on purpose, so it keeps both, and the
+//! catalog says under which name. It does not know the secret of what 0.3.0 took. A worker takes such
+//! records for damaged if they are another secret's, and writes its own. So a write that brings the
+//! same blocks with other digests goes to the [`Twin`] too.
 
 use std::sync::Arc;
 
-use quillpath_catalog::{Admit, Catalog, Extract};
+use quillpath_catalog::{Admit, Catalog, Extract, Twin};
 use quillpath_core::DIGEST_BYTES;
-use quillpath_core::ShortHash;
 use quillpath_core::wire::{
-    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Label, SecretId, ShortKey,
+    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Keying, Label, SecretId,
 };
 
 use super::reader::Reply;
 use super::shard::Shard;
 
-/// What one secret's twins are mixed with.
-#[derive(Clone, Copy)]
-pub(super) struct Twins(u64);
-
-impl Twins {
-    /// This is part of the format on disk.
-    pub fn of(SecretId(id): SecretId) -> Self {
-        Self((u64::from(id) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
-    }
-
-    fn keys(self, keys: &[ShortKey]) -> Vec<ShortKey> {
-        let mut keys = keys.to_vec();
-        if let Some(ShortKey(first)) = keys.first_mut() {
-            *first = (u64::from_le_bytes(*first) ^ self.0).to_le_bytes();
+impl Shard {
+    /// Like [`Shard::read`]. The chunks that it returns have their plain names.
+    pub(super) fn read_under(
+        &self,
+        secret: Option<SecretId>,
+        id: FetchId,
+        mut reads: Vec<ChunkRead>,
+        reply: &Reply,
+    ) -> Vec<ChunkRead> {
+        let Some(secret) = secret else { return self.read(id, reads, reply) };
+        let (mut state, mut plain_names) = (self.state.lock(), Vec::new());
+        for read in reads.iter_mut().rev() {
+            let plain = ChunkOffer::new(read.name.clone(), Label { owner: None, reused: true });
+            if let Some(twin) = state.catalog.twin_for_worker(&plain, secret) {
+                read.name = twin;
+                plain_names.push((read.chunk, plain.name));
+            }
         }
-        keys
+        drop(state);
+        let mut elsewhere = self.read(id, reads, reply);
+        for read in &mut elsewhere {
+            if let Some((_, plain)) = plain_names.iter().find(|it| it.0 == read.chunk) {
+                read.name = plain.clone();
+            }
+        }
+        elsewhere
     }
 
-    fn last(self, last: ShortHash) -> ShortHash {
-        ShortHash(last.0 ^ self.0)
-    }
-
-    /// Turns each name to its twin's, where there is one.
-    fn redirect<'a>(self, shard: &Shard, names: impl Iterator<Item = (&'a mut ChunkName, Label)>) {
-        let catalog = &mut shard.state.lock().catalog;
-        for (name, label) in names {
-            let twin = match name {
-                ChunkName::Last(last) => ChunkName::Last(self.last(*last)),
-                ChunkName::Keys(keys) => ChunkName::Keys(self.keys(keys)),
-            };
-            if !catalog.locate(&twin).is_empty() {
-                catalog.offer_in_use(&[ChunkOffer { name: std::mem::replace(name, twin), label }]);
+    pub(super) fn rename_for_worker(&self, secret: SecretId, offers: &mut [ChunkOffer]) {
+        let catalog = &mut self.state.lock().catalog;
+        for offer in offers.iter_mut().rev() {
+            if let Some(twin) = catalog.twin_for_worker(offer, secret) {
+                offer.name = twin;
             }
         }
     }
 
-    pub fn redirect_reads(self, shard: &Shard, reads: &mut [ChunkRead]) {
-        let label = Label { owner: None, reused: true };
-        self.redirect(shard, reads.iter_mut().rev().map(|it| (&mut it.name, label)));
+    /// Gives another store's chunks the names that they have here.
+    pub(super) fn renamed(&self, mut offers: Vec<ChunkOffer>) -> Vec<ChunkOffer> {
+        let catalog = &self.state.lock().catalog;
+        offers.iter_mut().for_each(|it| catalog.rename_offer(it));
+        offers
     }
 
-    pub fn redirect_offers(self, shard: &Shard, offers: &mut [ChunkOffer]) {
-        self.redirect(shard, offers.iter_mut().rev().map(|it| (&mut it.name, it.label)));
+    pub(super) fn renamed_write(&self, write: ChunkWrite) -> ChunkWrite {
+        self.state.lock().catalog.rename_write(write)
     }
 
     /// Takes a worker's write. One that meets held blocks may have to wait for the disk.
-    pub fn write(self, shard: &Arc<Shard>, id: FetchId, write: ChunkWrite, reply: &Reply) {
-        let state = shard.state.lock();
-        let has_twin = state.catalog.count(&self.keys(&write.keys)) > 0;
-        let held = state.catalog.locate(&ChunkName::Keys(write.keys.clone()));
+    pub(super) fn write_under(
+        self: &Arc<Self>,
+        secret: SecretId,
+        id: FetchId,
+        write: ChunkWrite,
+        reply: &Reply,
+    ) {
+        let write = ChunkWrite { keying: Some(Keying { secret, is_twin: false }), ..write };
+        let plain = ChunkOffer::new(ChunkName::Keys(write.keys.clone()), write.label);
+        let mut state = self.state.lock();
+        let is_twins = state.catalog.twin_for_worker(&plain, secret).is_some();
+        let held = state.catalog.locate(&plain.name);
         drop(state);
         let met = held.iter().map(|it| it.blocks.len()).sum::<usize>();
         let met = met.saturating_sub(write.skip.into());
         let fits = |run: &Extract| run.record_bytes * write.blocks() == write.records.len();
-        if has_twin {
-            return self.write_twin(shard, id, write, reply);
+        if is_twins {
+            return self.write_for_worker(id, Twin(secret).write(write), reply);
         } else if met == 0 || write.records.is_empty() || !held.iter().all(fits) {
-            return shard.write_for_worker(id, write, reply);
+            return self.write_for_worker(id, write, reply);
         }
-        let read =
-            ChunkRead { chunk: 0, name: ChunkName::Keys(write.keys.clone()), skip: write.skip };
-        let (this, reply, size) = (shard.clone(), reply.clone(), held[0].record_bytes);
-        shard.inspect(&read, move |old| {
+        let read = ChunkRead { chunk: 0, name: plain.name, skip: write.skip };
+        let (this, reply, size) = (self.clone(), reply.clone(), held[0].record_bytes);
+        self.inspect(&read, move |old| {
             if old.len() < met * size {
                 // What is damaged has been given up by now, and what is only slow stays.
                 extend(&this, &write, Catalog::write);
             } else if has_other_digests(&old, &write.records, size) {
-                self.write_twin(&this, id, write.clone(), &reply);
+                this.write_for_worker(id, Twin(secret).write(write.clone()), &reply);
             } else {
                 this.write_for_worker(id, write.clone(), &reply);
             }
         });
     }
 
-    fn write_twin(self, shard: &Shard, id: FetchId, write: ChunkWrite, reply: &Reply) {
-        extend(shard, &write, Catalog::write);
-        let twin =
-            ChunkWrite { keys: self.keys(&write.keys), last: self.last(write.last), ..write };
-        shard.write_for_worker(id, twin, reply);
-    }
-}
-
-impl Shard {
     pub(super) fn write_for_worker(&self, id: FetchId, write: ChunkWrite, reply: &Reply) {
         if let Some(held) = self.write(write, Catalog::write) {
             reply(FromStore::Held { id, blocks: vec![held] });

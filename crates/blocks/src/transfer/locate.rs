@@ -136,7 +136,7 @@ impl Transfer {
     fn question(&self, chain: &Chain, chunks: &[Range<usize>], why: Purpose) -> ToBulk {
         let name = |it: &Range<usize>| ChunkName::Keys(chain.names(it.end - 1, self.sealer.id));
         let offer = |label| {
-            ToBulk::Offer(chunks.iter().map(|it| ChunkOffer { name: name(it), label }).collect())
+            ToBulk::Offer(chunks.iter().map(|it| ChunkOffer::new(name(it), label)).collect())
         };
         let read = |it: &Range<usize>| {
             let skip =

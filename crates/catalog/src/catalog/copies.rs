@@ -26,9 +26,9 @@ impl Catalog {
         }
     }
 
-    /// The runs that end with this block, of which engines have one for each layout.
+    /// The runs that end with this block, of which there is one for each layout and block secret.
     pub fn runs_ending_with(&self, last: ShortHash) -> impl Iterator<Item = RunRef> + '_ {
-        self.runs.all_ending_with(last).map(|slot| self.runs.reference(slot))
+        self.ending_under_any_secret(last).map(|slot| self.runs.reference(slot))
     }
 
     /// An offer that finds a run's blocks in any store, however that has cut them. Unless it is
@@ -39,7 +39,11 @@ impl Catalog {
             Some(chunk_hash) if is_logged && !by_keys => ChunkName::Last(chunk_hash),
             _ => ChunkName::Keys(self.write_of(run)?.keys),
         };
-        Some(ChunkOffer { name, label: self.eviction.label(run.slot) })
+        Some(ChunkOffer {
+            name,
+            label: self.eviction.label(run.slot),
+            keying: self.keyings.of(run.slot),
+        })
     }
 
     /// How many leading blocks of each chunk are held. Only chunks that are `in_use` count as used.

@@ -4,6 +4,7 @@ mod capacity;
 mod copies;
 mod filed;
 mod restore;
+mod twins;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,6 +17,8 @@ pub use self::capacity::MEMORY_PER_BLOCK;
 use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
 use self::filed::Files;
 pub use self::restore::Restore;
+use self::twins::Keyings;
+pub use self::twins::Twin;
 use super::eviction::{Eviction, RoomClaim};
 use super::ghosts::Ghosts;
 use super::head::{Filed, Fingerprint, Head, Origin, Place, Size};
@@ -145,6 +148,7 @@ pub struct Catalog {
     /// The disk that one block of the size stands for.
     block_bytes: u64,
     files: Files,
+    keyings: Keyings,
     /// The files cannot be read, so routers are not told of their blocks.
     hides_files: bool,
     provisional: BTreeSet<RunRef>,
@@ -175,6 +179,7 @@ impl Catalog {
             max_runs: (size / BLOCKS_PER_RUN) as usize + SPARE_RUNS,
             block_bytes: 1,
             files: Files::default(),
+            keyings: Keyings::default(),
             hides_files: false,
             provisional: BTreeSet::new(),
             provisional_blocks: 0,
@@ -381,6 +386,7 @@ impl Catalog {
                 record_bytes,
                 fingerprints,
                 file,
+                keying: write.keying,
             };
             let slot = self.add_unlinked(head, None);
             self.link(slot, parent);
@@ -425,11 +431,12 @@ impl Catalog {
     }
 
     fn add_unlinked(&mut self, head: Head, place: Option<Place>) -> u32 {
-        let (label, file) = (head.label, head.file);
+        let (label, file, keying) = (head.label, head.file, head.keying);
         let weight = self.weight(head.fingerprints.len(), file);
         self.next_id = self.next_id.max(head.id.0 + 1);
         let slot = self.runs.add_unlinked(head, place);
         self.eviction.add(slot, weight, label);
+        self.keyings.set(slot, keying);
         file.into_iter().for_each(|file| self.files.add(slot, file));
         slot
     }
@@ -437,14 +444,17 @@ impl Catalog {
     /// The chunk that a run completes, if routers are told of it.
     fn shown_chunk(&self, slot: u32) -> Option<ShortHash> {
         let is_hidden = self.hides_files && self.files.of(slot).is_some();
-        self.runs[slot].chunk_hash().filter(|_| !is_hidden)
+        let last = self.runs[slot].chunk_hash().filter(|_| !is_hidden)?;
+        Some(self.keyings.plain_last(slot, last))
     }
 
     fn has_chunk(&self, chunk_hash: ShortHash) -> bool {
-        self.runs.all_ending_with(chunk_hash).any(|slot| self.shown_chunk(slot).is_some())
+        let is_shown = |slot| self.shown_chunk(slot) == Some(chunk_hash);
+        self.ending_under_any_secret(chunk_hash).any(is_shown)
     }
 
     fn link(&mut self, slot: u32, parent: Option<u32>) {
+        parent.inspect(|&parent| self.keyings.inherit(slot, parent));
         let chunk_hash = self.shown_chunk(slot).filter(|&it| !self.has_chunk(it));
         let name = self.shown_name(slot).filter(|&it| !self.has_name(it));
         self.runs.link(slot, parent);
@@ -572,7 +582,7 @@ impl Catalog {
     pub fn snapshot(&self) -> Vec<Event> {
         let held = (0..self.slots()).filter(|&slot| self.runs.at(slot).is_some());
         let mut chunk_hashes: Vec<_> = held.filter_map(|slot| self.shown_chunk(slot)).collect();
-        if self.found_overlaps {
+        if self.found_overlaps || self.keyings.twins().next().is_some() {
             chunk_hashes.sort_unstable();
             chunk_hashes.dedup();
         }
@@ -590,7 +600,8 @@ impl Catalog {
         let mut ranges: Vec<Range<usize>> = Vec::new();
         for (chunk, keys) in prompt.chunks(CHUNK_BLOCKS).enumerate() {
             let start = chunk * CHUNK_BLOCKS;
-            let end = start + self.count(&ShortKey::of(keys)).max(self.count_filed(keys));
+            let logged = self.count_under_any_secret(&ShortKey::of(keys));
+            let end = start + logged.max(self.count_filed(keys));
             match ranges.last_mut() {
                 Some(last) if last.end == start => last.end = end,
                 _ if start < end => ranges.push(start..end),
@@ -614,6 +625,7 @@ impl Catalog {
             record_bytes: held.record_bytes,
             fingerprints: held.fingerprints.to_vec(),
             file: self.files.of(run.slot),
+            keying: self.keyings.of(run.slot),
         })
     }
 
@@ -716,6 +728,7 @@ impl Catalog {
             records,
             seed: 0,
             used_at: 0,
+            keying: self.keyings.of(run.slot),
         })
     }
 }

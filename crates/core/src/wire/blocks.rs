@@ -111,6 +111,15 @@ pub struct Label {
     pub reused: bool,
 }
 
+/// The block secret under which a stand-in's records were made. A store keeps one secret's records
+/// under a chunk's plain name, and each other's in a *twin*, whose name is mixed with its secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keying {
+    pub secret: SecretId,
+    /// The name that goes with this is the twin's.
+    pub is_twin: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ChunkRead {
     /// The chunk's position in its prompt, which the reply repeats.
@@ -139,6 +148,15 @@ impl ChunkRead {
 pub struct ChunkOffer {
     pub name: ChunkName,
     pub label: Label,
+    /// As in [`ChunkWrite`].
+    #[serde(default)]
+    pub keying: Option<Keying>,
+}
+
+impl ChunkOffer {
+    pub fn new(name: ChunkName, label: Label) -> Self {
+        Self { name, label, keying: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,13 +179,17 @@ pub struct ChunkWrite {
     /// When the store that sends them last used the blocks, in nanoseconds of Unix time. Zero if it
     /// is not known.
     pub used_at: u64,
+    /// Only stores give it, and not for engines' blocks or those that 0.3.0 or earlier took.
+    #[serde(default)]
+    pub keying: Option<Keying>,
 }
 
 impl ChunkWrite {
     /// `keys` must not be empty.
     pub fn new(label: Label, keys: &[BlockKey], skip: u8, records: Bytes) -> Self {
         let (first, last) = (keys[0].short_hash(), keys[keys.len() - 1].short_hash());
-        Self { label, first, last, keys: ShortKey::of(keys), skip, records, seed: 0, used_at: 0 }
+        let keys = ShortKey::of(keys);
+        Self { label, first, last, keys, skip, records, seed: 0, used_at: 0, keying: None }
     }
 
     /// The blocks whose records it carries.
@@ -185,8 +207,14 @@ pub enum ToStore {
     Offer { id: FetchId, chunks: Vec<ChunkOffer> },
     /// There is no reply, unless it skips more than the store holds. Then it counts as an offer.
     Write { id: FetchId, chunk: ChunkWrite },
-    /// A read that is not passed on to other stores.
-    Find { id: FetchId, chunks: Vec<ChunkRead> },
+    /// A read that is not passed on to other stores. A store gives the `secret` of the worker that
+    /// it asks for.
+    Find {
+        id: FetchId,
+        chunks: Vec<ChunkRead>,
+        #[serde(default)]
+        secret: Option<SecretId>,
+    },
     /// An offer from another store. The reply waits until there is room for the writes, and has no
     /// counts at all if this store cannot take them.
     HandOver { id: FetchId, chunks: Vec<ChunkOffer> },

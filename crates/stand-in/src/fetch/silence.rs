@@ -32,7 +32,10 @@ impl Doubts {
             && self.0.iter().all(|(_, doubted)| doubted != home)
         {
             let (id, read) = (out.fetch_id(), ChunkRead::new(chunk, keys, CHUNK_BLOCKS - 1, true));
-            out.send(Output::ToStore(next.clone(), ToStore::Find { id, chunks: vec![read] }));
+            out.send(Output::ToStore(
+                next.clone(),
+                ToStore::Find { id, chunks: vec![read], secret: None },
+            ));
             self.0.push((id, home.clone()));
         }
     }
