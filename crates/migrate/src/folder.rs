@@ -52,7 +52,10 @@ impl Folder {
     pub fn lock(path: &Path, role: DiskRole) -> Result<Self> {
         let shown = path.display();
         let lock = match role {
-            DiskRole::Store => Lock::Store(disk::Folder::claim(path)?.into()),
+            DiskRole::Store => {
+                disk::ensure_not_anothers(path)?;
+                Lock::Store(disk::Folder::claim(path)?.into())
+            }
             DiskRole::Router => {
                 let handle = File::open(path).with_context(|| format!("cannot open {shown}"))?;
                 match handle.try_lock() {

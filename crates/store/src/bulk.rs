@@ -27,7 +27,7 @@ pub(super) const PARENT_WAIT: Duration = Duration::from_secs(2);
 impl Shard {
     pub(super) fn serve_bulk(&self, link: &mut Bulk, request: ToBulk) -> io::Result<()> {
         if matches!(request, ToBulk::Offer(_) | ToBulk::Look(_))
-            && self.folder.files.mark.is_expected()
+            && (self.folder.files.mark.is_expected() || self.folder.files.is_away())
         {
             // While its disk is away the store closes the link, and the bridge asks the others.
             self.folder.files.mark.open()?;

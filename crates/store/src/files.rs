@@ -90,7 +90,11 @@ impl Files {
     /// The folder, which it marks if need be, or `None` while that is away.
     fn visit(&self) -> io::Result<Option<File>> {
         // A disk that takes no mark can still be read and emptied. Each visit tries again.
-        match self.mark.open() {
+        let marked = |root| match self.mark.lay(&root) {
+            Err(error) if error.kind() == AWAY => Err(error),
+            _ => Ok(root),
+        };
+        match self.mark.open().and_then(marked) {
             Err(error) if error.kind() == AWAY => {
                 if !self.was_away.swap(true, Ordering::Relaxed) {
                     tracing::error!("engines' blocks are neither read nor saved: {error}");
@@ -98,7 +102,7 @@ impl Files {
                 _ = self.mark.note_absence();
                 Ok(None)
             }
-            root => root.inspect(|root| _ = self.mark.lay(root)).map(Some),
+            root => root.map(Some),
         }
     }
 

@@ -42,6 +42,7 @@ mod writer;
 pub mod disk {
     pub use crate::folder::{Folder, MIGRATED};
     pub use crate::log::Log;
+    pub use crate::mark::ensure_not_anothers;
     pub use crate::reader::UNREADABLE_FOR;
     pub use crate::room::Room;
     pub use crate::segment::checksum;
@@ -52,7 +53,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use quillpath_core::model::ModelSpec;
 use quillpath_core::stamp::{DiskRole, Pedigree};
 use quillpath_core::wire::Role;
@@ -69,7 +70,7 @@ use quillpath_node::args::{HolderArgs, ModelArgs, store_size};
 use quillpath_node::ledger::set_damaged_ledgers_aside;
 use quillpath_node::link::Network;
 use quillpath_node::uplink::Uplink;
-use quillpath_node::{host, shutdown};
+use quillpath_node::{host, shutdown, stamp};
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(8);
 /// The most memory that a run takes, as one of a whole chunk does.
@@ -150,7 +151,16 @@ pub async fn run(args: Args) -> Result<()> {
         Shard::open(&args.data, settings, &spec, &mut registry, changed.clone())
     };
     let start = async {
-        let stamping = || quillpath_node::stamp::open(&args.data, cluster, DiskRole::Store);
+        let stamping = || {
+            if stamp::look(&args.data)? == stamp::Folder::Unmigrated {
+                // Waiting would not mend this, and neither would a migration.
+                mark::ensure_not_anothers(&args.data).or_else(|error| match error.kind() {
+                    mark::AWAY => bail!("{error}"),
+                    _ => Err(anyhow::Error::from(error)),
+                })?;
+            }
+            stamp::open(&args.data, cluster, DiskRole::Store)
+        };
         let disk = once_readable(&args.data, stamping).await?.disk;
         let shard = once_readable(&args.data, open).await?;
         shard.folder.cluster.get_or_init(|| cluster);

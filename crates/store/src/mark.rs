@@ -3,19 +3,18 @@
 //! It may be a mount or a link, and a disk that is away then looks like an empty one. So before its
 //! first file, a store makes an empty folder with a random name both there and beside its segments.
 //! Where that *mark* is missing, as after a restore or an upgrade, a file that the heads name is proof
-//! too, because files' numbers are random.
+//! too, because files' numbers are random. A store that has no proof takes no folder with another's mark.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
-use rustix::fs::{AtFlags, Mode, mkdirat, statat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, mkdirat, statat, unlinkat};
 use rustix::io::Errno;
 
-use super::files::path_of;
+use super::files::{number_in, path_of};
 use super::folder::FILES;
-use super::segment::unless_deleted;
 
 pub const PREFIX: &str = "mark-";
 /// An operator makes this in `blocks-v3` to say that the earlier disk is gone for good.
@@ -29,7 +28,7 @@ pub struct Mark {
     proofs: RwLock<Proofs>,
 }
 
-/// A store with none has written nothing to `blocks-v3`, so any folder will do.
+/// A store with none has written nothing to `blocks-v3`, so any folder will do that is no other store's.
 #[derive(Default)]
 struct Proofs {
     /// The number in the name beside the segments. A file with that number proves as much as a mark.
@@ -60,6 +59,40 @@ pub fn name_of(mark: u64) -> PathBuf {
     format!("{PREFIX}{mark}").into()
 }
 
+fn marks_in(folder: &File) -> io::Result<Vec<u64>> {
+    let mut marks = Vec::new();
+    for entry in Dir::read_from(folder)? {
+        let entry = entry?;
+        let number = entry.file_name().to_str().ok().and_then(|it| it.strip_prefix(PREFIX));
+        marks.extend(number.and_then(number_in));
+    }
+    Ok(marks)
+}
+
+/// Refuses a store's folder whose `blocks-v3` only another store has marked.
+pub fn ensure_not_anothers(home: &Path) -> io::Result<()> {
+    match File::open(home.join(FILES)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        root => ensure_free(home, &root?),
+    }
+}
+
+fn ensure_free(home: &Path, root: &File) -> io::Result<()> {
+    let marks = marks_in(root)?;
+    let is_own = |mark: &u64| home.join(name_of(*mark)).exists();
+    if marks.is_empty() || marks.iter().any(is_own) || has(root, NEW_DISK.as_ref())? {
+        return Ok(());
+    }
+    let root = home.join(FILES);
+    let root = root.display();
+    let advice = format!(
+        "{root} has another store's mark, and two stores there would delete each other's blocks. \
+         Give each a folder of its own. If the other is gone for good and its blocks may be \
+         deleted, make the folder {root}/{NEW_DISK}"
+    );
+    Err(io::Error::new(AWAY, advice))
+}
+
 impl Mark {
     pub fn new(home: &Path) -> Self {
         Self { home: home.into(), proofs: RwLock::default() }
@@ -87,7 +120,10 @@ impl Mark {
                 return Ok(root);
             }
         }
-        if proofs.all().next().is_none() { Ok(root) } else { Err(self.away()) }
+        if proofs.all().next().is_some() {
+            return Err(self.away());
+        }
+        ensure_free(&self.home, &root).map(|()| root)
     }
 
     fn away(&self) -> io::Error {
@@ -105,15 +141,35 @@ impl Mark {
         if self.proofs.read().is_marked(root)? {
             return Ok(());
         }
-        let (mut proofs, mark) = (self.proofs.write(), quillpath_node::mint::number());
-        let name = name_of(mark);
-        if !proofs.is_marked(root)? {
-            mkdirat(root, &name, Mode::from(0o777))?;
-            (root.sync_all().and_then(|()| self.record(&mut proofs, mark)))
-                .inspect_err(|_| _ = unlinkat(root, &name, AtFlags::REMOVEDIR))?;
-            proofs.files.clear();
-            File::open(&self.home)?.sync_all()?;
-            unless_deleted(unlinkat(root, NEW_DISK, AtFlags::REMOVEDIR).map_err(Into::into))?;
+        let mut proofs = self.proofs.write();
+        if proofs.is_marked(root)? {
+            return Ok(());
+        }
+        // Two stores that start together take turns, and the second finds the first one's mark.
+        root.lock()?;
+        let laid = self.lay_alone(root, &mut proofs);
+        root.unlock().and(laid)
+    }
+
+    fn lay_alone(&self, root: &File, proofs: &mut Proofs) -> io::Result<()> {
+        let make = |name: &Path| mkdirat(root, name, Mode::from(0o777));
+        let remove = |name: &Path| unlinkat(root, name, AtFlags::REMOVEDIR);
+        if proofs.all().next().is_none() && !has(root, NEW_DISK.as_ref())? {
+            ensure_free(&self.home, root)?;
+            // After a kill, a mark that was not yet recorded would pass for another store's.
+            make(NEW_DISK.as_ref())?;
+        }
+        let (others, mark) = (marks_in(root)?, quillpath_node::mint::number());
+        make(&name_of(mark))?;
+        (root.sync_all().and_then(|()| self.record(proofs, mark)))
+            .inspect_err(|_| _ = remove(&name_of(mark)))?;
+        proofs.files.clear();
+        File::open(&self.home)?.sync_all()?;
+        if has(root, NEW_DISK.as_ref())? {
+            // Should one of their stores come back, it finds its disk away.
+            others.into_iter().try_for_each(|it| remove(&name_of(it)))?;
+            remove(NEW_DISK.as_ref())?;
+            root.sync_all()?;
         }
         Ok(())
     }

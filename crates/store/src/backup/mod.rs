@@ -28,7 +28,7 @@ use self::commit::{Draft, erase, is_there};
 use self::manifest::Manifest;
 use super::folder::{FILES, Folder};
 use super::heads::Heads;
-use super::mark::NEW_DISK;
+use super::mark::{NEW_DISK, ensure_not_anothers};
 use super::segment::unless_deleted;
 
 const CONTENTS: &str = "contents";
@@ -190,6 +190,7 @@ pub(super) fn prepare(
 
     ensure_own(data)?;
     create_folder(data).with_context(|| format!("cannot make {}", data.display()))?;
+    ensure_not_anothers(data)?;
     let folder = Folder::claim(data)?;
     let ours = cluster_of(data)?;
     if folder.has_blocks()? && !may_replace {

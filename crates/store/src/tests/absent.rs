@@ -163,7 +163,7 @@ fn a_backup_fails_without_the_disk() {
 }
 
 #[test]
-fn a_restore_fills_a_new_disk_and_changes_nothing_beside_a_dead_link() {
+fn a_restore_fills_a_new_disk_and_changes_nothing_beside_a_dead_link_or_anothers_disk() {
     for (place, stand_in) in Place::each() {
         let backup = place.0.path().join("backup");
         back_up(&place.data(), &backup).unwrap();
@@ -175,6 +175,12 @@ fn a_restore_fills_a_new_disk_and_changes_nothing_beside_a_dead_link() {
                 format!("{error:#}").contains("leads nowhere") && files(&place.data()) == before
             );
             fs::create_dir(place.data().join("nowhere")).unwrap();
+        } else if fs::read_dir(place.root()).is_ok_and(|it| it.count() > 0) {
+            let error = restore(&backup, &place.data(), true).unwrap_err();
+            assert!(
+                format!("{error:#}").contains("another store's") && files(&place.data()) == before
+            );
+            fs::create_dir(place.root().join("new-disk")).unwrap();
         }
         restore(&backup, &place.data(), true).unwrap();
         let node = place.start();
