@@ -32,8 +32,10 @@ pub struct Migration {
     /// That of the secret in force.
     mark: Mark,
     has_secret: bool,
-    /// The folders join a cluster that runs, which has the purges of the secret in force.
+    /// The folders join a cluster that runs, which has accepted the secret and has its purges.
     pub joins: bool,
+    /// The operator says that the secret is right, and that a store which had another was down.
+    pub missed_change: bool,
     pub migrated: Vec<PathBuf>,
     pub advice: Advice,
 }
@@ -49,6 +51,7 @@ impl Migration {
             mark,
             has_secret,
             joins: false,
+            missed_change: false,
             migrated: Vec::new(),
             advice: Advice::new(),
         })
@@ -70,18 +73,17 @@ impl Migration {
         self.all(folders, cluster, true)
     }
 
-    /// Bridges keep no folder now, so this only reads.
-    pub fn bridge(&mut self, path: &Path) -> Result<()> {
+    /// Bridges keep no folder now, so this only reads. Returns whether it is a bridge's.
+    pub fn bridge(&mut self, path: &Path) -> Result<bool> {
         let claims = files::read::<BridgeClaims>(path, "claims.json")?;
-        claims.unwrap_or_default().advise(&mut self.advice);
-        Ok(())
+        Ok(claims.inspect(|it| it.advise(&mut self.advice)).is_some())
     }
 
     /// Only the purges of the secret in force are kept, so under a wrong one the names that have been
-    /// purged would lose their caches. A store, or a router that `up` left out, may have missed a change.
-    fn check_secret(&self, path: &Path, is_main_router: bool) -> Result<()> {
-        // A damaged ledger is dealt with later.
-        let last = files::old_ledger::<Saved>(path).unwrap_or_default().and_then(|it| it.mark);
+    /// purged would lose their caches. A store, or a router that `up` left out, may have missed a
+    /// change, but that looks just like a wrong secret unless something else shows that it `is_right`.
+    fn check_secret(&self, path: &Path, is_main_router: bool, is_right: bool) -> Result<()> {
+        let last = last_mark(path);
         let is_converted = files::todays_ledger(path).is_ok_and(|it| it.is_some());
         if is_converted || last.is_none_or(|it| it == self.mark) {
             return Ok(());
@@ -97,6 +99,12 @@ impl Migration {
              and change the secret after the migration. If this router was down while the secret \
              changed, give it an empty folder instead"
         );
+        ensure!(
+            is_right,
+            "{shown} was last used with another cluster secret. Give the routers' as \
+             --cluster-secret-file. If that is what you gave, and this node was down while it \
+             changed, run `quillpath migrate` with --missed-secret-change"
+        );
         Ok(())
     }
 
@@ -107,6 +115,10 @@ impl Migration {
         cluster: ClusterId,
         is_stopped: bool,
     ) -> Result<()> {
+        let main_router = folders.first().filter(|it| it.1 == DiskRole::Router && !self.joins);
+        let is_right = self.joins
+            || self.missed_change
+            || main_router.is_some_and(|it| last_mark(&it.0) == Some(self.mark));
         let mut due = Vec::new();
         for (place, (path, role)) in folders.iter().enumerate() {
             match stamp::look(path)? {
@@ -114,8 +126,7 @@ impl Migration {
                 Found::Stamped(stamp) => stamp::ensure_fits(path, stamp, cluster, *role)?,
                 Found::Unmigrated => {
                     due.push((path, Folder::lock(path, *role)?));
-                    let is_main = place == 0 && *role == DiskRole::Router && !self.joins;
-                    self.check_secret(path, is_main)?;
+                    self.check_secret(path, place == 0 && main_router.is_some(), is_right)?;
                 }
             }
         }
@@ -127,6 +138,11 @@ impl Migration {
         }
         Ok(())
     }
+}
+
+/// That of the secret which an earlier release last had. A damaged ledger is dealt with later.
+fn last_mark(folder: &Path) -> Option<Mark> {
+    files::old_ledger::<Saved>(folder).unwrap_or_default().and_then(|it| it.mark)
 }
 
 pub fn needs_migration(folders: &[(PathBuf, DiskRole)]) -> Result<bool> {

@@ -38,14 +38,28 @@ pub struct Args {
     /// The secret that the routers last had, if any [default: that in --dir]
     #[arg(long, value_name = "FILE")]
     cluster_secret_file: Option<PathBuf>,
+
+    /// Accept a store's folder that was last used with an earlier secret. If the secret that you
+    /// give is the wrong one, this erases the caches of tenants that were ever purged
+    #[arg(long)]
+    missed_secret_change: bool,
+
+    /// Succeed if --data is missing or empty, for a script that runs before every start
+    #[arg(long, requires = "data")]
+    if_present: bool,
 }
 
-pub fn run(Args { dir, data, cluster_id, cluster_secret_file }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let Args { dir, data, cluster_id, cluster_secret_file, missed_secret_change, if_present } =
+        args;
     let own_secret = dir.as_ref().map(|it| it.join("cluster.secret")).filter(|it| it.exists());
     let mut migration = Migration::new(cluster_secret_file.or(own_secret).as_deref())?;
+    migration.missed_change = missed_secret_change;
     let outcome = match (&dir, &data) {
         (Some(dir), _) => up::migrate(dir, cluster_id, &mut migration),
-        (_, data) => data.iter().try_for_each(|it| node(it, cluster_id, &mut migration)),
+        (_, data) => {
+            data.iter().try_for_each(|it| node(it, cluster_id, if_present, &mut migration))
+        }
     };
     if outcome.is_ok() && migration.migrated.is_empty() {
         remark!("No folder needed migrating.");
@@ -54,14 +68,25 @@ pub fn run(Args { dir, data, cluster_id, cluster_secret_file }: Args) -> Result<
     outcome
 }
 
-fn node(folder: &Path, given: Option<ClusterId>, migration: &mut Migration) -> Result<()> {
+fn node(
+    folder: &Path,
+    given: Option<ClusterId>,
+    may_be_empty: bool,
+    migration: &mut Migration,
+) -> Result<()> {
     ensure!(
         !up::has_nodes(folder),
         "{} is the folder of an `up`: give it as --dir",
         folder.display()
     );
-    migration.bridge(folder)?;
+    let is_a_bridges = migration.bridge(folder)?;
     if stamp::look(folder)? == stamp::Folder::Empty {
+        ensure!(
+            is_a_bridges || may_be_empty,
+            "{} is missing or has no node's records, so nothing was migrated. Check the path, and \
+             that its disk is mounted. A new folder needs no migration",
+            folder.display()
+        );
         return Ok(());
     }
     let known = given.or(cluster_of(folder)?);

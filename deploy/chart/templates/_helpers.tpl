@@ -122,7 +122,7 @@ terminationMessagePolicy: FallbackToLogsOnError
 {{- define "quillpath.migration" -}}
 name: migrate
 {{ include "quillpath.image" . }}
-args: [migrate, "--data={{ .folder }}", --cluster-secret-file=/secrets/cluster.secret]
+args: [migrate, "--data={{ .folder }}", --if-present, --cluster-secret-file=/secrets/cluster.secret]
 envFrom:
   - configMapRef: {name: {{ include "quillpath.name" .root }}-cluster-id}
 resources: {{ toJson .resources }}

@@ -35,7 +35,8 @@ pub(super) fn before_start(args: &Args, folder: &Folder, cluster: ClusterId) -> 
     let secret = args.hosts.cluster_secret_file.clone();
     let secret = secret.map_or_else(|| folder.secret("cluster.secret"), Ok)?;
     let mut migration = Migration::new(Some(&secret))?;
-    migration.joins = !args.hosts.join.is_empty();
+    // Without --cluster-id, the id came from a router that accepted the secret.
+    migration.joins = !args.hosts.join.is_empty() && args.hosts.cluster_id.is_none();
     let outcome = migration.cluster(&folders_of(folder, &args.prefix()), cluster);
     crate::migrate::report(&migration);
     outcome
