@@ -11,6 +11,7 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 
 use clap::error::ErrorKind;
+use clap::parser::ValueSource;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use self::config::Config;
@@ -185,8 +186,13 @@ impl Cli {
     pub fn read(argv: impl IntoIterator<Item = OsString>) -> Result<Self, clap::Error> {
         let argv = Vec::from_iter(argv);
         let (matches, config) = parse(&argv)?;
-        let origin = config.map(|config| Origin { argv, config });
-        Ok(Self { origin, ..Self::from_arg_matches(&matches)? })
+        let mut cli = Self::from_arg_matches(&matches)?;
+        if let (Command::Up(up), Some((_, given))) = (&mut cli.command, matches.subcommand()) {
+            let mut settings = config.iter().flat_map(|it| &it.settings);
+            up.has_empty_engines = settings.any(|it| it.key == "engines" && it.flags.is_empty());
+            up.asks_for_workers = given.value_source("workers") != Some(ValueSource::DefaultValue);
+        }
+        Ok(Self { origin: config.map(|config| Origin { argv, config }), ..cli })
     }
 
     /// A command line that means in any folder, and without variables, what `argv` means here.

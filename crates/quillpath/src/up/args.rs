@@ -159,6 +159,14 @@ pub struct Args {
     /// It has --config, so its engines may change.
     #[arg(skip)]
     pub has_file: bool,
+
+    /// A flag, variable or key gave --workers.
+    #[arg(skip)]
+    pub asks_for_workers: bool,
+
+    /// Its file has `engines = []`.
+    #[arg(skip)]
+    pub has_empty_engines: bool,
 }
 
 impl Args {

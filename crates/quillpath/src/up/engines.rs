@@ -1,11 +1,14 @@
 //! What `up` does about `--engines`: it checks them, waits for them, and says how they stand.
 
+use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use quillpath_bridge::{Source, Stage, Standing};
+use quillpath_core::ledger::Ledger;
 use quillpath_load::{AdminClient, printable};
+use quillpath_node::state::StateFile;
 use tokio::time::{Instant, sleep};
 
 use super::folder::nodes_in;
@@ -25,6 +28,30 @@ pub fn check_ports(args: &Args) -> anyhow::Result<()> {
         ensure!(
             !(is_here && ours.contains(&target.port.into())),
             "a router would take the port of {target}; choose another --port"
+        );
+    }
+    Ok(())
+}
+
+/// Stand-ins answer with nonsense, so they take the place of engines only if they were asked for.
+pub fn check_stand_ins(args: &Args) -> anyhow::Result<()> {
+    if args.asks_for_workers || args.workers == 0 {
+        return Ok(());
+    }
+    ensure!(
+        !args.has_empty_engines,
+        "the list of engines is empty. Name an engine, or give --workers to start stand-ins"
+    );
+    let model = &args.model.model;
+    for router in fs::read_dir(args.dir.join("routers")).into_iter().flatten().flatten() {
+        let ledger = StateFile::new(&router.path(), "ledger.json").peek::<Ledger>();
+        ensure!(
+            !ledger
+                .and_then(|it| it.definition(model))
+                .is_some_and(|it| it.spec(model).is_engine()),
+            "engines have served {model} in {}. Give --engines, or --workers for stand-ins to \
+             answer under that name",
+            args.dir.display()
         );
     }
     Ok(())

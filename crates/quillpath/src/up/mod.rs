@@ -210,6 +210,7 @@ pub fn check(args: &Args) -> anyhow::Result<()> {
     args.tenants.iter().try_for_each(|file| ensure_migrated(file, &args.dir))?;
     Tokenizer::load(args.model.tokenizer.as_deref())?;
     engines::check_ports(args)?;
+    engines::check_stand_ins(args)?;
     capacity::check_open_files(args)?;
     Ok(())
 }
