@@ -165,6 +165,7 @@ impl<K: Kernel> Worker<K> {
     /// Peers and stores get at least so long to answer.
     pub fn set_patience(&mut self, least: Duration) {
         (self.delays.peer.floor, self.delays.store.floor) = (least, least);
+        self.spill.patience = least;
     }
 
     pub fn set_speed(&mut self, speed: f32) {
@@ -194,6 +195,21 @@ impl<K: Kernel> Worker<K> {
     /// Begins to evict everything that is not pinned, no faster than the store can be written.
     pub fn spill_all(&mut self) {
         self.is_emptying = true;
+    }
+
+    /// The worker is about to stop, so it waits for the stores to confirm its writes.
+    pub fn finish_spilling(&mut self) {
+        self.spill.finish(&self.placement);
+    }
+
+    /// After that, a store that may lack some of them.
+    pub fn unconfirmed_store(&self) -> Option<&Member> {
+        self.spill.unconfirmed_store()
+    }
+
+    pub fn store_link_ended(&mut self, store: &Member) {
+        self.store_lost(store);
+        self.spill.link_ended(store, &mut self.out);
     }
 
     /// Whether blocks are still on their way to the store.
@@ -232,6 +248,9 @@ impl<K: Kernel> Worker<K> {
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);
         let outbound = self.outbound.poll(now, held, &self.jobs, &self.paces, &mut self.out);
+        if self.outbound.is_idle() {
+            self.spill.confirm_writes(now, &mut self.out);
+        }
         let emptying = (self.is_emptying && self.spill.is_half_empty()).then_some(now);
         let progress = Some(self.progress_at).filter(|_| !self.jobs.is_empty());
         let spill = self

@@ -3,6 +3,9 @@
 //! The outbound link should carry only what the store lacks, and asking should cost little. So the
 //! ends of a job's new blocks are written unasked, and all else is first offered by its last block.
 //! Nothing waits for a spill: what does not fit in the queue is dropped and counted.
+//!
+//! A worker that stops will offer nothing again. So it *finishes*: it waits longer for a store, and
+//! ends with an empty offer to each that it has written to, whose answer shows that all has arrived.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +36,7 @@ const SAVED_UP_BLOCKS: usize = 2_048;
 /// Writes get no reply, so an empty offer follows so many blocks of them, to see if they arrive.
 const UNCONFIRMED_BLOCKS: usize = 192;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+const FINAL_OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The latest unasked writes are kept, in case the store lacks the blocks before them.
 const KEPT_WRITES: usize = 32;
 
@@ -44,6 +48,8 @@ struct Offer {
     /// Whether the chunks were named by all of their keys, or by their last blocks alone.
     by_keys: bool,
     chunks: Vec<Chunk>,
+    /// It is to confirm writes that were made while finishing.
+    follows_writes: bool,
 }
 
 struct Write {
@@ -89,6 +95,13 @@ pub struct Spill {
     unconfirmed: HashMap<Member, usize>,
     /// The blocks in every stage but `kept`.
     blocks: usize,
+    /// A store gets at least so long to answer.
+    pub patience: Duration,
+    is_finishing: bool,
+    /// The stores whose links have carried writes, and whether any came while finishing.
+    written: HashMap<Member, bool>,
+    /// A store that was given up while finishing, and may lack blocks.
+    missed: Option<Member>,
 }
 
 fn blocks_in(chunk: &Chunk) -> usize {
@@ -109,7 +122,58 @@ fn label(chunk: &Chunk) -> Label {
 
 impl Spill {
     pub fn is_empty(&self) -> bool {
-        self.blocks == 0
+        let is_confirmed = self.written.is_empty() && self.offers.is_empty();
+        self.blocks == 0 && (is_confirmed || !self.is_finishing)
+    }
+
+    pub fn finish(&mut self, placement: &Placement) {
+        self.is_finishing = true;
+        self.written.retain(|store, _| placement.stores().contains(store));
+    }
+
+    /// While finishing, a store that has not confirmed all that was meant for it.
+    pub fn unconfirmed_store(&self) -> Option<&Member> {
+        let awaited = self.offers.iter().map(|it| &it.store);
+        self.missed.iter().chain(awaited).chain(self.writes.iter().map(|it| &it.store)).next()
+    }
+
+    /// Call it when no write is on the outbound link, which an offer would pass.
+    pub fn confirm_writes(&mut self, now: Time, out: &mut Outbox) {
+        if self.is_finishing && self.blocks == 0 {
+            for (store, follows_writes) in std::mem::take(&mut self.written) {
+                let (id, chunks) = (out.fetch_id(), Vec::new());
+                out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: Vec::new() }));
+                let (sent, is_late, by_keys) = (now, false, false);
+                self.offers.push_back(Offer {
+                    id,
+                    store,
+                    sent,
+                    is_late,
+                    by_keys,
+                    chunks,
+                    follows_writes,
+                });
+            }
+        }
+    }
+
+    /// No answer can come any more. A store that has merely stopped first has missed nothing.
+    pub fn link_ended(&mut self, store: &Member, out: &mut Outbox) {
+        let mut has_missed = self.written.remove(store) == Some(true);
+        if self.is_finishing {
+            let (ended, open): (VecDeque<_>, _) =
+                std::mem::take(&mut self.offers).into_iter().partition(|it| it.store == *store);
+            self.offers = open;
+            for offer in ended {
+                has_missed |= offer.follows_writes || !offer.chunks.is_empty();
+                self.give_up(offer.chunks, out);
+            }
+            self.missed = self.missed.take().or(has_missed.then(|| store.clone()));
+        }
+    }
+
+    fn offer_timeout(&self) -> Duration {
+        if self.is_finishing { FINAL_OFFER_TIMEOUT } else { OFFER_TIMEOUT }.max(self.patience)
     }
 
     pub fn is_half_empty(&self) -> bool {
@@ -154,7 +218,12 @@ impl Spill {
 
     /// Sends what is due, and gives up on a store that has not answered.
     pub fn poll(&mut self, now: Time, placement: &Placement, out: &mut Outbox) {
-        while let Some(offer) = self.offers.pop_front_if(|it| it.sent + OFFER_TIMEOUT <= now) {
+        let timeout = self.offer_timeout();
+        while let Some(offer) = self.offers.pop_front_if(|it| it.sent + timeout <= now) {
+            if self.is_finishing {
+                self.written.remove(&offer.store);
+                self.missed = Some(offer.store.clone());
+            }
             let writes = std::mem::take(&mut self.writes).into_iter();
             let (lost, others): (VecDeque<_>, _) = writes.partition(|it| it.store == offer.store);
             self.writes = others;
@@ -164,6 +233,7 @@ impl Spill {
         late.for_each(|offer| offer.is_late = true);
         if let Some(late) = self.offers.front().filter(|offer| offer.is_late)
             && self.blocks > SAVED_UP_BLOCKS
+            && !self.is_finishing
         {
             // New blocks are offered again when they are evicted. Saved up, they would all leave
             // just as the network recovers.
@@ -216,11 +286,12 @@ impl Spill {
         };
         let (id, offers) = (out.fetch_id(), chunks.iter().map(offer).collect());
         out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: offers }));
-        self.offers.push_back(Offer { id, store, sent: now, is_late: false, by_keys, chunks });
+        let (sent, is_late, follows_writes) = (now, false, false);
+        self.offers.push_back(Offer { id, store, sent, is_late, by_keys, chunks, follows_writes });
     }
 
     pub fn due(&self) -> Option<Time> {
-        let expiry = self.offers.front().map(|offer| offer.sent + OFFER_TIMEOUT);
+        let expiry = self.offers.front().map(|offer| offer.sent + self.offer_timeout());
         [self.new.due, self.evicted.due, expiry].into_iter().flatten().min()
     }
 
@@ -272,6 +343,7 @@ impl Spill {
         let (id, blocks) = (out.fetch_id(), write.blocks());
         out.counts.blocks_written += blocks as u64;
         *self.unconfirmed.entry(store.clone()).or_default() += blocks;
+        self.written.insert(store.clone(), self.is_finishing);
         let message = Output::ToStore(store.clone(), ToStore::Write { id, chunk: write });
         if next.skip > 0 {
             self.kept.truncate(KEPT_WRITES - 1);

@@ -64,7 +64,7 @@ impl Host {
                 for_stores.upgrade().inspect(|host| {
                     host.change(|worker, now| match reply {
                         Some(reply) => worker.handle_store_reply(now, reply),
-                        None => worker.store_lost(store),
+                        None => worker.store_link_ended(store),
                     });
                 });
             };

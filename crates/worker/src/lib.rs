@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use quillpath_core::Time;
 use quillpath_core::ledger::Retired;
 use quillpath_core::wire::{Event, JobId, Load, Order, Role, Shortage};
@@ -93,13 +93,22 @@ pub async fn run(args: Args) -> Result<()> {
 
     uplink.leave_at(stop).await;
     orders.abort();
-    host.change(|worker, _| worker.set_draining(true));
+    host.change(|worker, _| {
+        worker.set_draining(true);
+        worker.finish_spilling();
+    });
     let drained = host.until(|worker| worker.jobs() == 0 && !worker.is_spilling());
     if tokio::time::timeout(DRAIN_LIMIT, drained).await.is_err() {
         tracing::warn!("stopping with unfinished jobs, which routers will take elsewhere");
     }
     uplink.flush().await;
-    Ok(())
+    match host.inspect(|worker, _| worker.unconfirmed_store().cloned()) {
+        Some(store) => bail!(
+            "{} has not confirmed this worker's last blocks, so they may be computed again",
+            store.name
+        ),
+        None => Ok(()),
+    }
 }
 
 async fn follow_drains(host: Arc<Host>, uplink: Uplink) {
