@@ -36,7 +36,7 @@ A worker gives a store a head start of 25 to 400 ms, and then computes the block
 
 The first form left out a bridge's 1.25 s of silence on one link, and a stall of 1.7 s found that.
 
-**What is left.** The test of block secrets still failed twice, each time in a run with a stall of 1.4 s or more. Neither was traced. The flag covers only reads, so look first at the second after which a worker drops an unanswered offer of blocks, and then at its list of stores after a stall.
+**The second form left out a late job's race.** The test of block secrets still failed in runs with a stall of 1.4 s or more. Dropped offers, the list of stores and the mixing of secrets between stores were suspected, and it failed 4 times in 64 with the first and the last mended. In the failures that were traced, the stall fell within a request, and the whole prompt was computed though a store was credited with it. A job that is late computes beside its read, and at 100 times the pace it ends before the store answers. It does not write those blocks until they are evicted, so a new secret's prompt was also missing after the next restart. The flag now holds that race back too. With all nodes stopped for 1.4 to 2.2 s after every 0.1 to 0.9 s, the test then passed 96 times in 96.
 
 An older failure, of the hazard "a second tenant", did not repeat in 80 runs. By reading, it has this cause too, or a save that was not whole. It is now `patient`, and waits for the whole save.
 

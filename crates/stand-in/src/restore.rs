@@ -48,7 +48,9 @@ impl PrefillJob {
         }
         let tail = self.staging.last().map(|staged| staged.range().end);
         let tail = tail.filter(|end| (self.tokens_from..self.span.end()).contains(end));
-        let is_helped = self.haste != Haste::None || sources.is_link_shared;
+        // Helping is a race too, which a store that is owed patience must not lose.
+        let may_race = sources.delays.store.floor.is_zero();
+        let is_helped = may_race && (self.haste != Haste::None || sources.is_link_shared);
         self.lane = match tail {
             Some(start) if fetch.lacks_all_from(start) => Some(LaneNeed::Tail),
             _ => {

@@ -136,8 +136,9 @@ impl StoreFetch {
         let head_start = (recompute(wanted.len()) / 4).clamp(LEAST_HEAD_START, SILENCE);
         let credited = stored_to.min(wanted.end).saturating_sub(base) / CHUNK_BLOCKS;
         // Most prompts end in a few new blocks, and asking for those would add to a slow store's queue.
-        let is_hopeless = sources.placement.is_empty()
-            || credited == 0 && sources.delays.store.get(now) > 4 * head_start;
+        let is_slow =
+            sources.delays.store.get(now) > (4 * head_start).max(sources.delays.store.floor);
+        let is_hopeless = sources.placement.is_empty() || credited == 0 && is_slow;
         let chunk = |start| Chunk {
             lacking: bits(start, &wanted),
             skip: 0,
