@@ -324,7 +324,24 @@ impl Tally {
         }
         self.forget_if_refused();
         self.prompt.ask_engine(&meter).await;
-        let prompt_tokens = self.prompt.total(&meter);
+        self.add_line(&meter).await;
+    }
+
+    /// An error's line waits for its workers' last counts, which a silent one can put off for longer
+    /// than the router lives. Only the tenant's limits hear of a count that comes after this.
+    async fn write_line_if_unreported(&mut self) {
+        let is_logged = self.entry.is_some() && !self.is_referred();
+        if let Some(meter) = self.meter(false).filter(|it| is_logged && !it.is_settled())
+            && timeout(REPORT_TIME, meter.settled()).await.is_err()
+        {
+            self.count_last_text();
+            self.forget_if_refused();
+            self.add_line(&meter).await;
+        }
+    }
+
+    async fn add_line(&mut self, meter: &Meter) {
+        let prompt_tokens = self.prompt.total(meter);
         if let Some(entry) = self.finished_entry() {
             self.metering.report(entry, prompt_tokens);
         }
@@ -372,6 +389,7 @@ impl Tally {
             error.refusal.inspect(|refusal| self.observer.refused(refusal.kind));
         }
         self.note_cause(error.cause());
+        self.write_line_if_unreported().await;
         // A refusal must not be late, and tells its client to wait anyway.
         if error.refusal.is_none() {
             self.make_room().await;
