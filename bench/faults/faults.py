@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+import re
 import signal
 import time
 from collections.abc import AsyncIterator, Callable
@@ -22,6 +23,8 @@ from watch import LOSSES, Marker, Watch
 # A store may take 20 s more to hand its blocks over, but one of this size must not need them.
 DRAIN_SECONDS = {"router": 25, "worker": 20, "store": 8}
 READY_SECONDS = 12
+# After a cut, TCP may take so long to try again.
+HEALING_SECONDS = 15
 # A throttled link queues two seconds of packets, and drops the rest.
 THROTTLED_BITS, THROTTLED_QUEUE_BYTES = 256_000, 64_000
 TAP_MODES = ["lose-events", "lose-some-events", "repeat-events", "delay-events"]
@@ -99,6 +102,10 @@ class Faults:
         for node in nodes:
             node.signal(signal.SIGCONT)
 
+    def was_troubled(self, name: str, since: float) -> bool:
+        faults = (it for it in self.watch.recorder.faults if name in it.nodes)
+        return any(not it.end or it.end >= since for it in faults)
+
     async def stop(self, node: Node) -> None:
         assert node.process
         with self.during(Fault("drain", [node.name], "draining")):
@@ -108,6 +115,9 @@ class Faults:
         seconds, log = time.time() - start, self.fleet.log(node).read_bytes()[logged:]
         # A store whose blocks had nowhere to go must say so.
         is_stuck = b"the other stores are full" in log or b"no other store is staying" in log
+        # So must a worker whose last writes met a fault.
+        if named := re.search(rb"(\S+) has not confirmed this worker's last blocks", log):
+            is_stuck = self.was_troubled(named[1].decode(), start - HEALING_SECONDS)
         in_time = code == int(is_stuck) and seconds < DRAIN_SECONDS[node.role] + 2
         self.audit("service", f"a {node.role} drains", in_time, f"code {code}, {seconds:.2f} s")
 

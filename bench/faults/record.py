@@ -50,6 +50,7 @@ class Fault:
 class Recorder:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
+        self.faults: list[Fault] = []
         self.folder = folder
         self.file = (folder / f"{os.getpid()}-{os.urandom(3).hex()}.jsonl").open("w", buffering=1)
 
@@ -61,6 +62,7 @@ class Recorder:
 
     @contextlib.contextmanager
     def during(self, fault: Fault) -> Iterator[None]:
+        self.faults.append(fault)
         fault.start = time.time()
         try:
             yield

@@ -10,4 +10,4 @@
 
 **Cost.** A stop takes a round trip more, and up to 10 s more with a silent store. With no live store on its list, a worker still writes nothing and exits with 0.
 
-**Test.** `tests/storage/test_stopping_workers.py`.
+**Test.** `tests/storage/test_stopping_workers.py`. The fault check demanded status 0 of every worker. It now accepts 1 only from one that names a store with a fault at the time, or in the 15 s before.
