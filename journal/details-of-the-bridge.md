@@ -104,9 +104,9 @@ salt, and must miss. The owner must then still hit beyond the first. Where vLLM'
 | `unproven` | The owner was not seen to hit. The engine evicts at once, or is too busy for its counters, in which case give it `--enable-prompt-tokens-details`. This never replaces `honoured` for the same run of an engine | Its owner |
 
 The bridge checks before the engine gets any request, and then at doubling intervals of up to ten minutes. After a failed health check or a restart, the engine is `down` until it has been checked again.
-After a silence of 2 s or the closing of an idle connection, requests wait for the check unless another engine can take them. If it has served several tenants, they wait for as long as that proves nothing.
+After a silence of 2 s, or the closing of an idle connection to an engine that has passed, requests wait for a new listing and the check unless another engine can take them. If it has served several tenants, they wait for as long as that proves nothing.
 
-A proxy can swap engines with neither sign. So before each prompt that follows another tenant's, the bridge checks that the process is the same, by `process_start_time_seconds` in `/metrics` or SGLang's `random_seed` in `/server_info`.
+A proxy can swap engines with neither sign. So before each prompt that follows another tenant's, the bridge checks that the process is the same, by `process_start_time_seconds` in `/metrics`, SGLang's `random_seed` in `/server_info`, or llama.cpp's `/props`.
 If the engine gives none, or takes over a second, the bridge sends a short prompt under two salts, and the second must miss. If its answers show no hits either, the bridge can only check that its count of prompts has not fallen.
 
 Without an owner, llama.cpp serves every tenant with `cache_prompt: false`, so each prompt is computed whole. Its `/slots` must show that it does not speculate, since drafts can come from other requests' text. It embeds or ranks only if a repeated input is no quicker. Any other such engine answers 403.

@@ -70,10 +70,11 @@ impl EngineFacts {
         Self::of_run(self.declared.clone(), self.listing.clone(), self.isolation.of_next_run())
     }
 
-    /// For a run that is probably this one. All that decides whom it serves is tried again.
+    /// For a run that is probably this one. What it serves, and to whom, is found out again.
     pub fn doubted(&self) -> Self {
-        let Self { is_listed, seats, may_have_connector, .. } = *self;
-        Self { is_listed, seats, may_have_connector, ..self.of_next_run() }
+        let Self { seats, may_have_connector, .. } = *self;
+        let isolation = self.isolation.doubted();
+        Self { isolation, seats, may_have_connector, ..self.of_next_run() }
     }
 
     /// The model, as the engine must be asked for it.

@@ -42,7 +42,9 @@ impl Jobs {
         self.heed(&mut state, &self.uplink.ledger().get());
         state.seeds.note(relay.namespace.tenant.owner(), relay.namespace.tenant.seed(), |_| false);
         let task = Task::at(&relay.path).unwrap_or(Task::Generate);
-        let is_cold = state.facts.isolation.sharing_of(task) == Sharing::Uncached;
+        let sharing = state.facts.isolation.sharing_of(task);
+        let (is_cold, tried_run) =
+            (sharing == Sharing::Uncached, (sharing != Sharing::Untried).then_some(state.run));
         if is_cold {
             relay.can_hit = false;
             relay.short_hashes.clear();
@@ -110,7 +112,7 @@ impl Jobs {
         }
         drop(state);
         let (router, permit) = (router.clone(), self.issue_permit(ticket, &relay));
-        let admitted = Admitted { ticket, stamp, held, is_cold, permit };
+        let admitted = Admitted { ticket, stamp, held, is_cold, permit, tried_run };
         let handle = Handle::new(self.bridge.clone(), (router, id), relay, admitted);
         let job = RelayJob::new(handle, self.counts.clone());
         tokio::spawn(async move {

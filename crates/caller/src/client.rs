@@ -142,7 +142,19 @@ impl Client {
 
     /// The request's URI is a path. Dropping the future closes the connection.
     pub async fn send(&self, request: Request<impl Buf>) -> Result<Response<Reply>, Unanswered> {
+        self.send_if(|| true, request).await
+    }
+
+    /// The same, but nothing is sent unless it `is_wanted` once there is a connection.
+    pub async fn send_if(
+        &self,
+        is_wanted: impl FnOnce() -> bool,
+        request: Request<impl Buf>,
+    ) -> Result<Response<Reply>, Unanswered> {
         let mut socket = self.connect().await.map_err(Unanswered::Unreached)?;
+        if !is_wanted() {
+            return Err(Unanswered::Unreached(io::ErrorKind::ConnectionAborted.into()));
+        }
         let listed = Listed::new(&socket);
         let has_body = request.body().has_remaining();
         let mut bytes = Bytes::from(self.head(&request)).chain(request.into_body());

@@ -54,7 +54,9 @@ pub struct Pulse {
     declines: bool,
     /// When its latest run of failed requests began.
     failed: Option<Time>,
+    /// It has come back from a silence, and it was in one when that was last asked.
     was_away: bool,
+    was_silent: bool,
     may_decode_unseen: bool,
     /// When its last step showed, and how long the next may take.
     step_seen: Time,
@@ -127,10 +129,12 @@ impl Pulse {
         }
     }
 
-    /// Whether it has come back from a silence since this was last asked. Whatever held its port
-    /// meanwhile may have started another process.
-    pub fn has_returned(&mut self) -> bool {
-        std::mem::take(&mut self.was_away)
+    /// True once for each silence, even for one that has ended since this was last asked. Another
+    /// process may have its address by then.
+    pub fn has_fallen_silent(&mut self, now: Time) -> bool {
+        let is_silent = self.answered.is_some() && !self.is_answering(now);
+        let has_been = std::mem::take(&mut self.was_away) || is_silent;
+        !std::mem::replace(&mut self.was_silent, is_silent) && has_been
     }
 
     pub fn stepped(&mut self, now: Time) {
@@ -330,6 +334,18 @@ mod tests {
             sign(&mut pulse, second(13), second(14));
             assert!(pulse.is_answering(second(14)));
         }
+    }
+
+    #[test]
+    fn each_silence_is_told_once_whether_or_not_it_has_ended() {
+        let mut pulse = Pulse::new(second(0), true);
+        pulse.checked(second(0), second(0), true);
+        let told = (1..13).filter(|&at| {
+            pulse.tick(second(at), false);
+            [1, 6, 7, 9, 10, 11].contains(&at).then(|| pulse.responded(second(at), second(at)));
+            pulse.has_fallen_silent(second(at))
+        });
+        assert_eq!(Vec::from_iter(told), [3, 9]);
     }
 
     #[test]

@@ -165,6 +165,11 @@ impl Listing {
         })
     }
 
+    /// No engine changes its kind while it runs.
+    pub fn is_of_same_engine(&self, other: &Self) -> bool {
+        self.kind == other.kind || self.kind.is_sglang() && other.kind.is_sglang()
+    }
+
     /// A decoder of SGLang's keeps none, unless its events say so.
     pub fn keeps_prompts(&self) -> bool {
         self.role != Some(EngineRole::Decode)

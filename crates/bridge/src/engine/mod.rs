@@ -116,12 +116,23 @@ impl Engine {
         body: Bytes,
     ) -> anyhow::Result<Response<Reply>> {
         let client = if method == Method::GET { &self.reader } else { &self.client };
-        self.send_by(client, method, path, headers, body).await
+        self.send_by((client, &|| true), method, path, headers, body).await
+    }
+
+    /// The same, unless the request `is_wanted` no longer when there is a connection for it.
+    pub async fn post_if(
+        &self,
+        is_wanted: &(dyn Fn() -> bool + Sync),
+        path: &str,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Reply>> {
+        self.send_by((&self.client, is_wanted), Method::POST, path, headers, body).await
     }
 
     async fn send_by(
         &self,
-        client: &Client,
+        (client, is_wanted): (&Client, &(dyn Fn() -> bool + Sync)),
         method: Method,
         path: &str,
         headers: &[(String, String)],
@@ -137,11 +148,13 @@ impl Engine {
         if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
             request.headers_mut().insert("x-data-parallel-rank", rank.into());
         }
-        let Some(key) = self.key.lock().clone() else { return Ok(client.send(request).await?) };
+        let Some(key) = self.key.lock().clone() else {
+            return Ok(client.send_if(is_wanted, request).await?);
+        };
         let send_with = |key: &Key| {
             let mut request = request.clone();
             request.headers_mut().insert(AUTHORIZATION, key.header.clone());
-            client.send(request)
+            client.send_if(is_wanted, request)
         };
         let is_barred = |it: &Response<Reply>| matches!(it.status().as_u16(), 401 | 403);
         let mut response = send_with(&key).await?;
@@ -311,7 +324,7 @@ impl Engine {
             task => least_request(task, body.model, body.cache_salt, body.prompt),
         };
         let path = self.task.path();
-        let response = self.send_by(client, Method::POST, path, &[], body).await?;
+        let response = self.send_by((client, &|| true), Method::POST, path, &[], body).await?;
         let reply = self.successful(path, response).await?;
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
     }

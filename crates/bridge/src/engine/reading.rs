@@ -17,6 +17,10 @@ const COUNTERS: [&str; 4] = [
     "http_requests_total",
 ];
 
+/// Later builds of llama.cpp draw the first at random. The others at least differ between servers.
+const LLAMA_SIGNS: [&str; 5] =
+    ["media_marker", "build_info", "model_path", "total_slots", "default_generation_settings"];
+
 #[derive(Clone, Copy, Default)]
 pub struct Reading {
     /// A digest of something that each run has anew.
@@ -47,6 +51,9 @@ impl Engine {
             let page = self.optional_json("/server_info").await?;
             let (version, command) = (&page["version"], &page["launch_command"]);
             page["random_seed"].as_i64().map(|seed| format!("{seed} {version} {command}"))
+        } else if kind == EngineKind::LlamaCpp {
+            let page = self.optional_json("/props").await?;
+            Some(LLAMA_SIGNS.map(|name| page[name].to_string()).join(" "))
         } else {
             let page = self.optional_page("/metrics").await?;
             total(&page, "process_start_time_seconds", "").map(|it| it.to_string())
@@ -60,6 +67,8 @@ impl Engine {
             let ranks = page["loads"].as_array().filter(|it| !it.is_empty());
             let tokens = |rank: &Value| rank["total_prefill_uncached_tokens"].as_f64();
             ranks.and_then(|it| it.iter().map(tokens).sum())
+        } else if kind == EngineKind::LlamaCpp {
+            None
         } else {
             let page = self.optional_page("/metrics").await?;
             COUNTERS.iter().find_map(|name| total(&page, name, ""))

@@ -6,9 +6,12 @@ mod turns;
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
+use hyper::Response;
 use quillpath_blocks::{Found, Permit};
-use quillpath_caller::Unanswered;
+use quillpath_caller::{Reply, Unanswered};
 use quillpath_core::catalog::Barred;
 use quillpath_core::task::Task;
 use quillpath_core::weights::{Print, Weights};
@@ -32,6 +35,8 @@ pub struct Admitted {
     pub held: u32,
     pub is_cold: bool,
     pub permit: Option<Arc<Permit>>,
+    /// The engine's run, if that had been tried.
+    pub tried_run: Option<u64>,
 }
 
 /// An admitted request. Dropping it frees its place in the queue.
@@ -39,6 +44,9 @@ pub struct Handle {
     bridge: Arc<Bridge>,
     ticket: Ticket,
     stamp: Stamp,
+    tried_run: Option<u64>,
+    /// The engine's run that it was last [admitted](Self::admit) to.
+    run: AtomicU64,
     pub engine: Arc<Engine>,
     pub metrics: Arc<Metrics>,
     pub router: RouterLink,
@@ -73,7 +81,7 @@ impl Handle {
         bridge: Arc<Bridge>,
         (router, id): (RouterLink, JobId),
         relay: Box<Relay>,
-        Admitted { ticket, stamp, held, is_cold, permit }: Admitted,
+        Admitted { ticket, stamp, held, is_cold, permit, tried_run }: Admitted,
     ) -> Self {
         Self {
             engine: bridge.engine.clone(),
@@ -81,6 +89,8 @@ impl Handle {
             bridge,
             ticket,
             stamp,
+            tried_run,
+            run: AtomicU64::default(),
             router,
             id,
             came: now(),
@@ -133,13 +143,32 @@ impl Handle {
     /// What only uses an engine's tokeniser leaves nothing in its cache.
     pub async fn admit(&self) -> Result<(), Barred> {
         let path = &*self.relay.path;
-        match [Relay::TOKENS_PATH, Relay::COUNT_PATH, Task::Detokenize.path()].contains(&path) {
-            true => Ok(()),
+        let tokenisers = [Relay::TOKENS_PATH, Relay::COUNT_PATH, Task::Detokenize.path()];
+        let run = match tokenisers.contains(&path) {
+            true => self.bridge.await_listing().await,
             false => {
                 let task = Task::at(path).unwrap_or(Task::Generate);
-                self.bridge.admit(&self.relay.namespace, task, self.is_cold).await
+                self.bridge.admit(&self.relay.namespace, task, self.is_cold).await?
             }
-        }
+        };
+        self.run.store(run, Relaxed);
+        Ok(())
+    }
+
+    /// Whether the engine's last trial has ended since the job came.
+    pub fn has_awaited_trial(&self) -> bool {
+        self.tried_run != Some(self.bridge.state.lock().run)
+    }
+
+    /// Gives the request to the run that it was admitted to, or else to none. A dial can outlast a
+    /// silence, so that is judged once there is a connection.
+    pub async fn send_request(
+        &self,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Reply>> {
+        let is_same_run = || self.bridge.current_run() == self.run.load(Relaxed);
+        self.engine.post_if(&is_same_run, &self.relay.path, headers, body).await
     }
 
     /// The same, for a job whose turn has come. The engine may have been replaced meanwhile.

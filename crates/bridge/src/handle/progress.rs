@@ -39,6 +39,14 @@ impl Handle {
             let (mut state, now) = (self.bridge.state.lock(), now());
             let is_streaming = state.streaming.contains(&self.ticket);
             state.pulse.tick(now, true);
+            // No trial is on its way, since the engine is dead or has another model.
+            if state.pulse.declines()
+                && !state.facts.is_listed
+                && state.turns.contains_key(&self.ticket)
+            {
+                drop(state);
+                return Ok(self.hand_back());
+            }
             let patience = match is_streaming {
                 true => STREAM_PATIENCE,
                 // It moves as soon as another engine can take it.

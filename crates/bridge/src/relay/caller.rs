@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hyper::{Method, Response};
+use hyper::Response;
 use quillpath_caller::{Event, Events, Reply};
 use quillpath_core::offer::EngineKind;
 use quillpath_node::clock::now;
@@ -49,7 +49,7 @@ impl Vocabulary for Caller<'_> {
 
 impl Caller<'_> {
     pub(super) async fn send(&self, body: Bytes) -> Result<Response<Reply>> {
-        self.job.engine.send(Method::POST, &self.job.relay.path, self.headers, body).await
+        self.job.send_request(self.headers, body).await
     }
 
     /// The ids that the first engine made of the prompt, if this one makes the same.

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use hyper::{Method, Response, StatusCode};
+use hyper::{Response, StatusCode};
 use memchr::memmem;
 use quillpath_caller::{InUse, Reply};
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{PROGRESS_INTERVAL, Relay, Update};
-use quillpath_engine::{SaltCheck, Turn};
+use quillpath_engine::Turn;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -87,12 +87,11 @@ impl RelayJob {
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
-        let waits = self.facts().isolation.check() == SaltCheck::Pending;
         let only_counts = [Relay::TOKENS_PATH, Relay::COUNT_PATH].contains(&&**path);
         if let Err(barred) = self.admit().await {
             return Ok(match barred {
                 // Its router could not know these, and may have another engine.
-                _ if waits => self.hand_back(),
+                _ if self.has_awaited_trial() => self.hand_back(),
                 Barred::Salt | Barred::Version => self.reject(403, &barred.to_string()),
                 Barred::Unrecorded(_) => refer(503, &barred.to_string()),
                 _ => refer(403, &barred.to_string()),
@@ -219,7 +218,7 @@ impl RelayJob {
         headers: &[(String, String)],
         body: Bytes,
     ) -> anyhow::Result<ControlFlow<Update, Response<Reply>>> {
-        let send = |body| self.engine.send(Method::POST, &self.relay.path, headers, body);
+        let send = |body| self.send_request(headers, body);
         let is_vllm = self.facts().listing.kind == EngineKind::Vllm;
         let converted = (is_vllm && self.relay.is_converted).then(|| body.clone());
         let response = send(body).await?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hyper::Method;
 use quillpath_core::Time;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{KvTicket, Leg, PromptHashes, Update};
@@ -143,7 +142,7 @@ impl RelayJob {
         let counted = self.counted_prompt(&body).await?.ok();
         let mut prefill = work_on(body, |it| vllm::Prefill::new(&it)).await??;
         let (sent, body) = (now(), std::mem::take(&mut prefill.body));
-        let response = self.engine.send(Method::POST, &self.relay.path, headers, body).await?;
+        let response = self.send_request(headers, body).await?;
         match response.status().as_u16() {
             200 => {}
             // The client is owed the verdict on its own request, not on this one.
@@ -196,7 +195,7 @@ impl RelayJob {
         let life = (now() - self.came) + sglang::TICKET_LIFE;
         let cached = self.saving(forecast)(forecast.cached);
         self.send_ticket(KvTicket { fields, life, is_ready: false, cached, weights, prompt });
-        let response = engine.send(Method::POST, &self.relay.path, headers, body).await?;
+        let response = self.send_request(headers, body).await?;
         if !response.status().is_success() {
             return self.relay_error(response).await;
         }
@@ -262,7 +261,7 @@ impl RelayJob {
         let salt = trial_salt(fastrand::u64(..));
         let requests = work_on(body, move |it| vllm::Decoding::new(&it, &salt)).await??;
         self.begin_copy();
-        let sending = self.engine.send(Method::POST, &self.relay.path, headers, requests.copy);
+        let sending = self.send_request(headers, requests.copy);
         let has_come = match timeout(by - now(), sending).await.ok().transpose()? {
             Some(response) if !response.status().is_success() => {
                 return Ok(Break(self.relay_error(response).await?));

@@ -27,14 +27,16 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Bridge {
     /// Must be asked just before each prompt goes to the engine. It waits for any trial that is under
-    /// way, and for the engine's record. A prompt that `is_cold` hits nothing.
+    /// way, and for the engine's record. A prompt that `is_cold` hits nothing. Returns the run that
+    /// may have the prompt.
     pub async fn admit(
         &self,
         namespace: &Namespace,
         task: Task,
         is_cold: bool,
-    ) -> Result<(), Barred> {
+    ) -> Result<u64, Barred> {
         loop {
+            let run = self.current_run();
             let unsaved = {
                 let state = &mut *self.state.lock();
                 let ledger = self.uplink.ledger().get();
@@ -49,7 +51,7 @@ impl Bridge {
                         let record = ledger.members.keeper(state.facts.isolation.engine());
                         if kept == Kept::default() || state.saved.vouches_for(&record, kept) {
                             state.facts.isolation.add_users(users);
-                            return Ok(());
+                            return Ok(run);
                         }
                         Some(kept)
                     }
@@ -60,6 +62,17 @@ impl Bridge {
                 // Boxed, so that other jobs carry no room for it.
                 Some(kept) => Box::pin(self.save_record(kept)).await?,
             }
+        }
+    }
+
+    /// The same for what uses only the engine's tokeniser, and so needs only the right model.
+    pub async fn await_listing(&self) -> u64 {
+        loop {
+            let run = self.current_run();
+            if self.facts().is_listed {
+                return run;
+            }
+            sleep(TICK / 10).await;
         }
     }
 

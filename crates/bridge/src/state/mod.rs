@@ -80,10 +80,12 @@ pub struct State {
     /// By the path of the requests.
     pub agreements: HashMap<String, Agreement>,
     pub facts: EngineFacts,
+    /// Counts the times that those were replaced.
+    pub run: u64,
     /// The engine's record, as a router last had it on its disk.
     pub saved: Keeper,
     pub seeds: Seeds,
-    /// The pending trial is of an engine that had passed and is still up, so jobs wait for it.
+    /// The pending trial is of an engine that was serving and is not known to be dead, so jobs wait for it.
     pub is_retried: bool,
     /// Until then, sessions wait for the trial that follows a takeover, and so keep their cache.
     pub keeps_sessions_until: Time,
@@ -147,6 +149,7 @@ impl State {
             alarm: Alarm::default(),
             agreements: HashMap::new(),
             facts: EngineFacts::new(args, &model.name, engine),
+            run: 0,
             saved: Keeper::default(),
             seeds: Seeds::new(LATEST_SEEDS),
             is_retried: false,
@@ -284,9 +287,7 @@ impl Bridge {
 
     /// Brings whatever depends on the time up to date.
     pub fn refresh(&self) {
-        if self.state.lock().pulse.has_returned() {
-            self.doubt_trial();
-        }
+        self.current_run();
         let load_speeds = self.mover.as_ref().and_then(|mover| mover.speeds());
         let mut state = self.state.lock();
         let now = now();
@@ -355,20 +356,38 @@ impl Bridge {
         self.begin_run(state, facts, false);
     }
 
+    /// Any silence ends a run, so ask this before believing the facts.
+    pub fn current_run(&self) -> u64 {
+        if self.state.lock().pulse.has_fallen_silent(now()) {
+            self.doubt_engine();
+        }
+        self.state.lock().run
+    }
+
+    /// The engine is a stranger until it has been listed and tried again. Answers that it has begun
+    /// go on.
+    pub fn doubt_engine(&self) {
+        let state = self.state.lock();
+        let is_barred = matches!(state.facts.isolation.sharing(), Sharing::Refused(_));
+        let (facts, jobs_wait) = (state.facts.doubted(), state.is_tried() && !is_barred);
+        if state.facts.isolation.check() != SaltCheck::Pending {
+            tracing::info!("the engine may have been replaced, so its salts are tried again");
+        }
+        self.begin_run(state, facts, jobs_wait);
+    }
+
     /// The process that passed the trial may have gone.
     pub fn doubt_trial(&self) {
-        let mut state = self.state.lock();
-        state.scales.doubt();
-        if state.facts.isolation.check() == SaltCheck::Honoured {
-            tracing::info!("the engine may have been replaced, so its salts are tried again");
-            let facts = state.facts.doubted();
-            self.begin_run(state, facts, true);
+        self.state.lock().scales.doubt();
+        if self.facts().isolation.has_pass() {
+            self.doubt_engine();
         }
     }
 
     fn begin_run(&self, mut state: MutexGuard<State>, facts: EngineFacts, jobs_wait: bool) {
         state.queue.declare_seats(facts.seats);
         (state.facts, state.is_retried) = (facts, jobs_wait);
+        state.run += 1;
         state.scales.doubt();
         drop(state);
         self.signals.replaced.notify_waiters();

@@ -6,7 +6,6 @@ use anyhow::{Context, ensure};
 use futures_util::future::{FutureExt, select_ok};
 use quillpath_core::Namespace;
 use quillpath_core::offer::EngineKind;
-use quillpath_engine::SaltCheck;
 use quillpath_node::clock::now;
 use tokio::time::{sleep, timeout};
 
@@ -17,13 +16,12 @@ use crate::engine::Reading;
 const SLOW: Duration = Duration::from_secs(1);
 
 impl Bridge {
-    /// Call before the trial of a new process.
+    /// Call before a trial. A pass stays with the process that earned it.
     pub async fn identify_process(&self) -> anyhow::Result<()> {
-        let kind = self.facts().listing.kind;
-        if kind == EngineKind::LlamaCpp {
-            // It earns no pass.
+        if self.facts().isolation.has_pass() {
             return Ok(());
         }
+        let kind = self.facts().listing.kind;
         let reading =
             timeout(TRIAL_PATIENCE, self.engine.reading(kind)).await.context("no answer")??;
         self.process.known.lock().reading = reading;
@@ -37,7 +35,7 @@ impl Bridge {
             return Ok(());
         }
         let _turn = timeout(SLOW, turn.lock()).await;
-        let has_pass = self.facts().isolation.check() == SaltCheck::Honoured;
+        let has_pass = self.facts().isolation.has_pass();
         if has_pass && known.lock().asked <= due {
             let asked = now();
             if !timeout(TRIAL_PATIENCE, self.keeps_pass()).await.context("no answer")?? {
@@ -66,7 +64,8 @@ impl Bridge {
             Ok(now_used >= used)
         };
         let by_trial = async {
-            ensure!(process.is_some());
+            // No miss shows anything of llama.cpp.
+            ensure!(process.is_some() && kind != EngineKind::LlamaCpp);
             sleep(SLOW).await;
             self.passes_briefly().await?.context("the engine does not say which process it is")
         };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::Method;
 use quillpath_core::offer::EngineKind;
 use quillpath_engine::Gauges;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::survey::{OtherModel, Survey};
 use crate::engine::{Listing, MIXES_ADAPTERS, Unsuccessful};
@@ -40,13 +40,13 @@ impl Watch {
     /// Returns if the engine has another model now, and is one of `--engines`.
     pub(super) async fn check_health(&self) {
         let (mut was_failing, mut listed_at) = (false, None::<Instant>);
-        let (mut first_name, mut survey, mut is_surveying) = (None, Survey::default(), false);
+        let (mut first_name, mut survey, mut surveyed_run) = (None, Survey::default(), None);
         loop {
             // SGLang takes a second over each check, so the pause counts from its start.
-            let (asked, next) = (now(), Instant::now() + INTERVAL);
+            let (asked, next, run) = (now(), Instant::now() + INTERVAL, self.current_run());
             let is_new = was_failing || !self.facts().is_listed;
-            // A check that is cut short keeps what it has found.
-            if is_new && !std::mem::replace(&mut is_surveying, true) {
+            // A check that times out keeps what it has found.
+            if is_new && surveyed_run.replace(run) != Some(run) {
                 survey = Survey::default();
             }
             let check = async {
@@ -60,38 +60,58 @@ impl Watch {
                             "the engine has gained ranks; restart its bridge to use them"
                         );
                     }
-                    self.offer(listing);
+                    self.offer(listing, run, !was_failing);
                     listed_at = Some(Instant::now());
                 }
                 self.engine.check_health().await
             };
-            if let Ok(result) = timeout(CALL_TIMEOUT, check).await {
-                is_surveying = false;
+            let checked = tokio::select! {
+                biased;
+                // What it has found so far is of the last run.
+                () = self.signals.replaced.notified() => continue,
+                checked = timeout(CALL_TIMEOUT, check) => checked,
+            };
+            if let Ok(result) = checked {
+                surveyed_run = None;
                 let follows = self.args.is_listed() && self.args.model.is_none();
                 match (&result, std::mem::replace(&mut was_failing, result.is_err())) {
                     (Err(error), _) if follows && error.is::<OtherModel>() => {
                         return tracing::info!("the engine joins again: {error}");
                     }
                     (Err(error), false) => {
-                        tracing::warn!("the engine takes no requests: {error:#}")
+                        tracing::warn!("the engine takes no requests: {error:#}");
+                        error.is::<OtherModel>().then(|| self.engine_replaced());
                     }
-                    (_, true) => self.engine_replaced(),
+                    (result, true) => {
+                        self.engine_replaced();
+                        self.state.lock().facts.is_listed = result.is_ok();
+                    }
                     (Ok(()), false) => {}
                 }
                 let mut state = self.state.lock();
                 state.pulse.checked(asked, now(), result.is_ok());
-                state.facts.is_listed |= is_new && result.is_ok();
                 if result.is_err() {
                     state.mirror.doubt(now());
                 }
                 drop(state);
                 self.refresh();
             }
-            sleep_until(next).await;
+            _ = timeout_at(next, self.signals.replaced.notified()).await;
         }
     }
 
-    fn offer(&self, listing: Listing) {
+    /// Takes the listing of a `run`. Only one that `is_sound` may be tried before its health check.
+    fn offer(&self, listing: Listing, run: u64, is_sound: bool) {
+        let is_stranger = {
+            let facts = self.facts();
+            facts.is_listed && !facts.listing.is_of_same_engine(&listing)
+        };
+        if is_stranger {
+            self.doubt_engine();
+        }
+        if self.current_run() != run {
+            return;
+        }
         if self.state.lock().facts.listing != listing {
             self.change(|state| {
                 if listing.withholds_adapters && !state.facts.listing.withholds_adapters {
@@ -102,6 +122,7 @@ impl Watch {
                 self.heed(state, &self.uplink.ledger().get());
             });
         }
+        self.state.lock().facts.is_listed |= is_sound;
     }
 
     pub(super) async fn read_gauges(&self) {

@@ -68,8 +68,9 @@ impl Watch {
             survey.has_final_sample = taken.as_ref().is_some_and(|&(_, may_pass)| !may_pass);
             survey.sample = taken.map(|(it, _)| Arc::new(it));
         }
-        (listing.reasoning, listing.sample) =
-            (survey.reasoning.unwrap_or_default(), survey.sample.clone());
+        // An engine that is slow after a silence is most likely the same, and is asked again.
+        listing.reasoning = survey.reasoning.unwrap_or(self.facts().listing.reasoning);
+        listing.sample = survey.sample.clone();
         if listing.kind == EngineKind::Vllm && !listing.adapters.is_empty() {
             survey.keeps_adapters_apart = survey.keeps_adapters_apart || self.is_off_cpu().await;
             listing.withholds_adapters = !survey.keeps_adapters_apart;

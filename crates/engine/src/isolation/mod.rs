@@ -123,6 +123,19 @@ impl Isolation {
         Self { declared, owner, lister: self.lister.clone(), run: Findings::default(), ..*self }
     }
 
+    /// For a run that may be this one, and so still has what this one was given, and its leaks.
+    pub fn doubted(&self) -> Self {
+        Self { run: Findings { seen: self.run.seen, ..Findings::default() }, ..self.of_next_run() }
+    }
+
+    /// Whether a trial has opened it to all tenants, with or without its cache.
+    pub fn has_pass(&self) -> bool {
+        match self.check() {
+            SaltCheck::Pending => false,
+            check => check == SaltCheck::Honoured || self.run.cold != Tasks::default(),
+        }
+    }
+
     pub fn engine(&self) -> u64 {
         self.engine
     }

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use bytes::Bytes;
 use hyper::Method;
 use quillpath_core::task::{Task, Tasks};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
 use super::trial::{ATTEMPTS, may_be_too_long};
-use crate::engine::{Engine, Usage};
+use crate::engine::{Engine, Unsuccessful, Usage};
 use crate::state::{Planted, TRIAL_PATIENCE, is_hit, new_salt, random_tokens};
 use crate::watch::Watch;
 
@@ -24,11 +25,10 @@ const JITTER: Duration = Duration::from_millis(1);
 impl Watch {
     /// Finds the work for which llama.cpp reuses nothing.
     pub(super) async fn try_going_cold(&self, held: Option<&Planted>) -> anyhow::Result<()> {
-        let is_known = self.state.lock().facts.isolation.run.cold.contains(self.engine.task);
-        if is_known || self.args.owner().is_some() {
+        if self.args.owner().is_some() {
             return Ok(());
         }
-        let mut cold = Tasks::default();
+        let (known, mut cold) = (self.facts().isolation.run.cold, Tasks::default());
         if self.engine.task == Task::Generate
             && self.misses_if_told_to(held).await?
             && self.drafts_nothing().await?
@@ -37,8 +37,15 @@ impl Watch {
             cold.insert(Task::Infill);
         }
         for task in [Task::Embed, Task::Rerank] {
-            // Most models serve neither.
-            if matches!(self.repeats_all_work(task).await, Ok(true)) {
+            let finding = match self.repeats_all_work(task).await {
+                // Most models serve neither.
+                Err(error) if Unsuccessful::refusal(&error).is_some() => Some(false),
+                finding => finding.ok().flatten(),
+            };
+            // A busy engine's times prove nothing, which neither ends a pass nor turns tenants away.
+            let is_awaited = task == self.engine.task && self.state.lock().is_retried;
+            ensure!(finding.is_some() || !is_awaited, "its times do not show whether it caches");
+            if finding.unwrap_or(known.contains(task)) {
                 cold.insert(task);
             }
         }
@@ -48,8 +55,9 @@ impl Watch {
 
     /// Its drafts may come from a table of all requests' text, which no request can turn off.
     async fn drafts_nothing(&self) -> anyhow::Result<bool> {
-        let page = timeout(TRIAL_PATIENCE, self.engine.optional_json("/slots"));
+        let page = timeout(TRIAL_PATIENCE, self.engine.ask(Method::GET, "/slots", Bytes::new()));
         let page = page.await.context("no answer")??;
+        let page: Value = serde_json::from_slice(&page).unwrap_or_default();
         let slots = page.as_array().filter(|it| !it.is_empty());
         Ok(slots.is_some_and(|it| it.iter().all(|slot| slot["speculative"] == false)))
     }
@@ -66,8 +74,9 @@ impl Watch {
     }
 
     /// Whether a prompt that has just been computed neither hits nor is quicker under another salt.
-    /// Delays only add time, so the quickest of each kind are compared.
-    async fn repeats_all_work(&self, task: Task) -> anyhow::Result<bool> {
+    /// Delays only add time, so the quickest of each kind are compared. It is none if they leave
+    /// that open.
+    async fn repeats_all_work(&self, task: Task) -> anyhow::Result<Option<bool>> {
         let tokens = self.telling_length(task).await?;
         let (mut new, mut repeated) = (Duration::MAX, Duration::MAX);
         for attempt in 1..=3 * ATTEMPTS {
@@ -76,12 +85,12 @@ impl Watch {
             let (time, has_hit) = self.time_stranger(task, &prompt).await?;
             repeated = repeated.min(time);
             if has_hit || attempt >= ATTEMPTS && repeated + TELLING < new / 2 {
-                break;
+                return Ok(Some(false));
             } else if attempt >= ATTEMPTS && repeated + JITTER >= new.mul_f64(SAME_WORK) {
-                return Ok(true);
+                return Ok(Some(true));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The first length that takes long enough, or else the longest that the engine accepts.

@@ -32,7 +32,9 @@ impl Watch {
                 {
                     older = newer;
                 }
-                self.doubt_trial();
+                if is_needed() {
+                    self.doubt_trial();
+                }
                 // No connection has lasted for its whole time.
                 if began.elapsed() < 3 * renewal {
                     renewal = RENEWALS[0].max(renewal / 2);

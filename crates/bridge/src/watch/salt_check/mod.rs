@@ -76,7 +76,9 @@ impl Watch {
             let cost = self.state.lock().queue.time_for(3 * PROMPT_TOKENS[0]);
             let rest = pause.max(REST * cost.saturating_sub(UNMISSED)).min(PAUSES[1]);
             self.await_next_trial(Instant::now() + rest).await;
-            let has_changed = self.record(self.examine().await?);
+            let cold = self.facts().isolation.run.cold;
+            let has_changed =
+                self.record(self.examine().await?) || self.facts().isolation.run.cold != cold;
             pause = if has_changed { PAUSES[0] } else { PAUSES[1].min(2 * pause) };
         }
     }
@@ -98,9 +100,7 @@ impl Watch {
         }
         if kind == EngineKind::LlamaCpp {
             self.try_going_cold(planted.as_ref().map(|it| &it.0)).await?;
-        }
-        // It reads no salt, and a stranger misses there whenever it is given another slot.
-        if kind == EngineKind::LlamaCpp {
+            // It reads no salt, and a stranger misses there whenever it is given another slot.
             return Ok(SaltCheck::Ignored);
         }
         let mut doubt = self.unvouched_backing(kind).await?;
@@ -150,9 +150,11 @@ impl Watch {
             sleep(PAUSES[0].mul_f32(1.0 + fastrand::f32() / 4.0)).await;
             let state = self.state.lock();
             let check = state.facts.isolation.check();
-            // Nothing can undo this verdict, and each trial displaces a prompt in llama.cpp. But an
-            // engine that was timed badly may get no traffic to correct that.
-            let is_final = check == SaltCheck::Ignored && state.admitted > 0;
+            // Nothing can undo this verdict, and each trial displaces a prompt of llama.cpp's owner.
+            // But an engine that was timed badly may get no traffic to correct that.
+            let may_go_cold =
+                state.facts.listing.kind == EngineKind::LlamaCpp && self.args.owner().is_none();
+            let is_final = check == SaltCheck::Ignored && state.admitted > 0 && !may_go_cold;
             let is_due = Instant::now() >= due && !is_final;
             let is_wanted = match state.jobs.is_empty() {
                 true if self.args.let_engine_idle => false,
