@@ -113,12 +113,13 @@ impl Api {
     /// What a client's `name` stands for, or else the name that does not exist.
     ///
     /// A name that any cell has served never falls to a pattern, whether or not its workers are in
-    /// reach. Once it is withdrawn, an alias that spells it out may take it.
+    /// reach. Once it is withdrawn, an alias that spells it out may take it, unless an engine still
+    /// lists it.
     pub fn find<'a>(&'a self, names: &Names, name: &'a str) -> Result<Arc<Served>, &'a str> {
         let (own, cells) = (names.get(name), self.cells.get());
         let alias = match own {
             Some(served) if served.standing > Standing::Withdrawn => None,
-            _ if cells.is_some_and(|it| it.knows(name)) => None,
+            _ if names.withheld.contains(name) || cells.is_some_and(|it| it.knows(name)) => None,
             _ if own.is_some() || cells.is_some_and(|it| it.has_known(name)) => {
                 self.aliases.iter().find(|alias| alias.name() == Some(name))
             }
@@ -183,6 +184,13 @@ impl<B: Backend> Service<B> {
         Err(match missing {
             None => {
                 ApiError::bad_request(format!("`model` is required; choose from: {models}")).unfit()
+            }
+            Some(name) if names.withheld.contains(name) => {
+                let message = format!(
+                    "an engine lists `{name:.200}`, but its bridge withholds it: a bridge offers one \
+                     model, and its adapters only if they cannot mix with it; choose from: {models}"
+                );
+                ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message)
             }
             Some(name) => {
                 let message =

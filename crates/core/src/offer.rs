@@ -153,6 +153,9 @@ pub struct Offer {
     pub adapter_paths: BTreeMap<String, u64>,
     /// Those that it can load.
     pub block_kinds: Vec<BlockKind>,
+    /// The engine's names for other weights, which its bridge does not offer. No alias may take one.
+    #[serde(default)]
+    pub withheld: BTreeSet<String>,
 }
 
 /// The `holder` of an engine that serves nobody. No client can be it, so routers prefer any other.

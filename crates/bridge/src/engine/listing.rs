@@ -47,6 +47,8 @@ pub struct Listing {
     pub adapters: BTreeMap<String, u64>,
     /// It lists some, but may mix them with its base model.
     pub withholds_adapters: bool,
+    /// The engine's names for other weights than those which the bridge offers.
+    pub withheld: BTreeSet<String>,
     /// How many requests llama.cpp runs at once.
     pub slots: Option<u32>,
     /// The tokens that SGLang's tiers behind its GPU hold, or 0 if it does not say.
@@ -148,7 +150,13 @@ impl Listing {
         let base = if model.parent.is_some() { base_of(model) } else { model };
         let alike = models.iter().find(|it| it.has_weights_of(base)).copied().unwrap_or(base);
         let weights = alike.rest["root"].as_str().unwrap_or(&alike.id).to_owned();
-        let listing = Self { name: own_name, weights, kind: model.kind(), ..Self::default() };
+        let is_offered = |it: &Card| match model.parent {
+            Some(_) => it.id == model.id,
+            None => if it.parent.is_some() { base_of(it) } else { it }.has_weights_of(model),
+        };
+        let withheld = cards.iter().filter(|it| !is_offered(it)).flat_map(Card::names);
+        let (kind, withheld) = (model.kind(), withheld.cloned().collect());
+        let listing = Self { name: own_name, weights, kind, withheld, ..Self::default() };
         if model.parent.is_some() {
             // The engine's other names stand for other weights.
             let window = model.window().or(base.window());
@@ -208,9 +216,11 @@ impl Listing {
         let has_no_lora = self.has_no_lora
             || matches!(settings.get("enable_lora"), Some(Value::Null | Value::Bool(false)));
         if self.kind.is_sglang() && self.name != model && !has_no_lora {
-            let (name, base) = (model.to_owned(), Some(self.name));
-            let Self { weights, kind, window, .. } = self;
-            self = Self { name, base, weights, kind, window, ..Self::default() };
+            let Self { name: base, weights, kind, window, aliases, adapters, mut withheld, .. } =
+                self;
+            withheld.extend(aliases.into_iter().chain(adapters.into_keys()).chain([base.clone()]));
+            let (name, base) = (model.to_owned(), Some(base));
+            self = Self { name, base, weights, kind, window, withheld, ..Self::default() };
         }
         let number = |path| settings.pointer(path)?.as_u64()?.try_into().ok();
         // llama.cpp divides its context between its slots, and SGLang's memory may hold less than
@@ -277,6 +287,7 @@ mod tests {
             let listing = parse(&cards, None).unwrap();
             assert_eq!(Vec::from_iter(&listing.aliases), aliases, "{owner}");
             assert_eq!(listing.adapters.len(), aliases.len());
+            assert_eq!(Vec::from_iter(&listing.withheld), &["b", "x"][2 * aliases.len()..]);
             assert_eq!(parse(&cards, Some("c")).is_ok(), !aliases.is_empty());
         }
     }

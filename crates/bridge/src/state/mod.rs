@@ -416,8 +416,16 @@ impl Bridge {
 
     pub fn current_load(&self) -> Load {
         let state = self.state.lock();
-        let Listing { kind, window, aliases, adapters, cannot_force_calls, reasoning, .. } =
-            state.facts.listing.clone();
+        let Listing {
+            kind,
+            window,
+            aliases,
+            adapters,
+            cannot_force_calls,
+            reasoning,
+            withheld,
+            ..
+        } = state.facts.listing.clone();
         let mut unserved = state.facts.unserved;
         if self.engine.task != Task::Generate {
             unserved.insert(Task::Generate);
@@ -436,6 +444,7 @@ impl Bridge {
             sample: state.facts.listing.sample.clone(),
             aliases,
             adapters: adapters.keys().cloned().collect(),
+            withheld,
             cannot_force_calls,
             reasoning,
             only_tenant: state.facts.isolation.only_tenant().map(str::to_owned),

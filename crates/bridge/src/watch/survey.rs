@@ -74,7 +74,9 @@ impl Watch {
         if listing.kind == EngineKind::Vllm && !listing.adapters.is_empty() {
             survey.keeps_adapters_apart = survey.keeps_adapters_apart || self.is_off_cpu().await;
             listing.withholds_adapters = !survey.keeps_adapters_apart;
-            listing.adapters.retain(|_, _| survey.keeps_adapters_apart);
+            if listing.withholds_adapters {
+                listing.withheld.extend(std::mem::take(&mut listing.adapters).into_keys());
+            }
         }
         Ok(listing)
     }

@@ -408,6 +408,13 @@ impl Census {
         self.workers.values().filter(|it| it.report.is_up).filter_map(objection).collect()
     }
 
+    fn withheld(&self, ledger: &Ledger) -> BTreeSet<Key<'_>> {
+        let offers = self.workers.values().filter_map(|it| Some((it, it.report.offer.as_ref()?)));
+        (offers.filter(|(it, offer)| !offer.withheld.is_empty() && ledger.serves(&it.spec)))
+            .flat_map(|(it, offer)| offer.withheld.iter().map(|name| (&*it.spec.name, &**name)))
+            .collect()
+    }
+
     /// Until a name is defined its workers count as closed. Then only those that fit it count.
     fn claims(&self, ledger: &Ledger) -> Claims<'_> {
         let mut alike = HashMap::default();
@@ -461,7 +468,8 @@ impl Census {
             let last = last_places.entry(name).or_default();
             *last = listing.place.max(*last);
         }
-        for &key in claims.keys() {
+        let withheld = self.withheld(ledger);
+        for &key in claims.keys().chain(&withheld) {
             if listings.len() < MAX_LISTINGS {
                 listings.entry(key).or_insert(&unlisted);
             }
@@ -548,6 +556,10 @@ impl Census {
                 };
                 let listing = Listing { edition: old.edition + 1, place, sightings, lots };
                 changes.push(Relisting { model: model.into(), name: name.into(), listing });
+            } else if old.edition == 0 && withheld.contains(&key) {
+                // As a withdrawn name it falls to no pattern, even while its bridge is away.
+                let listing = Listing { edition: 1, ..Listing::default() };
+                changes.push(Relisting { model: model.into(), name: name.into(), listing });
             }
         }
         (self.missed, self.review_at, self.held) = (missed, review_at, held);
@@ -599,7 +611,13 @@ impl Census {
         });
         let served = served.map(|(right, it)| ((right, it.name.clone()), it));
         let names = Names::new(BTreeMap::from_iter(served).into_values());
-        Names { are_keyed: self.key_seed.is_some(), turned_away: self.turned_away(), ..names }
+        let withheld = self.withheld(ledger).into_iter().map(|it| it.1.to_owned()).collect();
+        Names {
+            are_keyed: self.key_seed.is_some(),
+            turned_away: self.turned_away(),
+            withheld,
+            ..names
+        }
     }
 
     fn served(

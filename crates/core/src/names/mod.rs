@@ -35,6 +35,8 @@ pub struct Names {
     pub are_keyed: bool,
     /// Why each worker gets no request that is turned away for its window.
     pub turned_away: BTreeMap<Arc<str>, String>,
+    /// Those that some engine lists, and its bridge does not offer.
+    pub withheld: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug)]
