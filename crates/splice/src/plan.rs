@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 
 use crate::chunk::Part;
@@ -162,7 +162,8 @@ impl<V: Vocabulary> Planner<V> {
 
     /// The text of the answer's tokens up to `to`, from a little before `from`.
     pub(crate) async fn around(&mut self, from: usize, to: usize) -> Result<String> {
-        let ids = &self.ids_to(to)[(self.prompt_tokens + from).saturating_sub(CONTEXT)..];
+        let range = (self.prompt_tokens + from).saturating_sub(CONTEXT)..self.prompt_tokens + to;
+        let ids = self.ids.get(range).context("the trail lacks those tokens")?;
         if !ids.is_empty() && !self.texts.contains_key(&(from, to)) {
             let text = self.vocabulary.text(ids).await?;
             self.texts.insert((from, to), text);

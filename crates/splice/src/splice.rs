@@ -28,6 +28,8 @@ pub struct Splice<'a, V> {
     planner: &'a mut Planner<V>,
     plan: Plan,
     tokens: Vec<u32>,
+    /// The part of each piece so far, and the answer's tokens before its event.
+    places: Vec<(Part, u32)>,
     /// What a join has been given so far, in the part where the stream broke.
     joined: String,
     /// The fields in which this engine gives reasoning.
@@ -43,7 +45,8 @@ enum Outcome<'a> {
 
 impl<'a, V: Vocabulary> Splice<'a, V> {
     pub fn new(planner: &'a mut Planner<V>, plan: Plan) -> Self {
-        Self { planner, plan, tokens: Vec::new(), joined: String::new(), reasoning: &["reasoning"] }
+        let (tokens, places, joined) = Default::default();
+        Self { planner, plan, tokens, places, joined, reasoning: &["reasoning"] }
     }
 
     /// Whether the engine, whose first event names this prompt, has computed the right one.
@@ -65,6 +68,8 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
             Check::Repeat { opens_after: Some(_), .. } => self.calls_before(),
             _ => 0,
         };
+        let place = (self.plan.from + before) as u32;
+        self.places.extend(pieces.iter().map(|it| (it.0.after(calls), place)));
         let outcome = match &self.plan.check {
             Check::Join { withheld } => self.join(withheld.clone(), choice, pieces).await?,
             Check::Repeat { .. } => self.repeat(before, calls, pieces).await?,
@@ -86,6 +91,9 @@ impl<'a, V: Vocabulary> Splice<'a, V> {
             .tokens
             .extend(&self.tokens[..if first.is_some() { before } else { self.tokens.len() }]);
         trail.told = trail.tokens.len();
+        if self.plan.is_forced() {
+            trail.note.renew_places(self.plan.from as u32, &self.places);
+        }
         let thoughts = match self.plan.from > 0 && trail.note.before_last_thought.is_some() {
             true => self.planner.thoughts().await?,
             false => 0..0,

@@ -4,7 +4,7 @@
 //! length. Only the new tokens and the note are sent again. Both structures follow the rules for
 //! [messages](quillpath_core::wire), since the next bridge may be of another release.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quillpath_core::weights::{Print, Weights};
 use quillpath_core::wire::{codec, in_proportion};
 use serde::{Deserialize, Serialize};
@@ -150,7 +150,8 @@ impl Trail {
         let end = rest.len().checked_sub(u16::from_le_bytes(*length).into());
         let (tokens, note) = rest.split_at(end.context("the trail is cut")?);
         let tokens = Vec::from_iter(tokens.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it)));
-        let (note, told) = (codec::take(note)?.0, tokens.len());
+        let (mut note, told): (Note, _) = (codec::take(note)?.0, tokens.len());
+        note.keep_within(told.try_into()?)?;
         Ok(Self { head, note, tokens, told, tracing, sent: None })
     }
 
@@ -275,6 +276,35 @@ impl Note {
         !self.has_words && self.said.late_bytes == 0
     }
 
+    /// It comes from another process, and release 0.3.0 may have counted in tokens that are gone.
+    fn keep_within(&mut self, tokens: u32) -> anyhow::Result<()> {
+        let openings = self.openings.iter_mut().flatten();
+        let places = openings.flat_map(|it| [&mut it.earliest, &mut it.latest]);
+        for place in places.chain(&mut self.before_last_thought).chain([&mut self.before_last]) {
+            *place = tokens.min(*place);
+        }
+        let digests = self.openings.iter().flatten().map(|it| &it.said).chain([&self.said]);
+        for it in digests {
+            ensure!(
+                it.late_bytes <= it.bytes && it.bytes <= u32::MAX.into(),
+                "the trail is damaged"
+            );
+        }
+        Ok(())
+    }
+
+    /// The answer was written again `from` a token on, perhaps in other tokens. Each of its `pieces`
+    /// comes with the tokens before its event.
+    pub fn renew_places(&mut self, from: u32, pieces: &[(Part, u32)]) {
+        for opening in self.openings.iter_mut().flatten() {
+            let call = Some(opening.said.calls);
+            let Some(at) = pieces.iter().position(|it| it.0.call() == call) else { continue };
+            opening.earliest = pieces[..at].last().map_or(opening.earliest.min(from), |it| it.1);
+            opening.latest = pieces[at].1;
+        }
+        self.before_last = pieces.last().map_or(from, |it| it.1);
+    }
+
     /// Takes a piece of the event that follows so many tokens.
     fn add(&mut self, part: Part, text: &str, before: u32) {
         if std::mem::replace(&mut self.part, part) != part {
@@ -298,5 +328,39 @@ impl Note {
         }
         self.said.add(part, text);
         self.before_last = before;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Text, and then two calls, with ten tokens to each piece.
+    fn trail() -> Trail {
+        let mut trail = Trail::default();
+        for part in [Part::Text, Part::Name(0), Part::Arguments(0), Part::Name(1)] {
+            trail.add_with(Some(0..10), |add| add(part, "a"));
+        }
+        trail
+    }
+
+    fn places(note: &Note) -> ([[u32; 2]; 2], u32) {
+        (note.openings.unwrap().map(|it| [it.earliest, it.latest]), note.before_last)
+    }
+
+    #[test]
+    fn places_follow_an_answer_into_other_tokens() {
+        let mut note = trail().note;
+        assert_eq!(places(&note), ([[0, 10], [20, 30]], 30));
+        note.renew_places(5, &[(Part::Name(0), 7), (Part::Arguments(0), 9), (Part::Name(1), 12)]);
+        assert_eq!(places(&note), ([[0, 7], [9, 12]], 12));
+    }
+
+    #[test]
+    fn no_place_in_anothers_trail_is_beyond_its_tokens() {
+        let mut trail = trail();
+        trail.told = 15;
+        let read = Trail::read(&trail.take_news().1, Tracing::default()).unwrap();
+        assert_eq!(places(&read.note), ([[0, 10], [15, 15]], 15));
     }
 }
