@@ -36,6 +36,16 @@ impl Alarm {
         Ok(Self { timer, set_for: None })
     }
 
+    /// Waits for as long as the process can open no file.
+    pub async fn patiently() -> Self {
+        loop {
+            match Self::new() {
+                Ok(alarm) => return alarm,
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
     /// Cancel-safe.
     pub async fn at(&mut self, due: Time) {
         while let Some(pause) = Some(due - now()).filter(|pause| !pause.is_zero()) {

@@ -46,7 +46,7 @@ impl Uplink {
         let network = &self.0.network.clone().for_stores();
         let (mut failed, mut told) = (HashSet::default(), false);
         let mut known = HashSet::default();
-        let mut alarm = Alarm::new().expect("a node that starts has files to spare");
+        let mut alarm = Alarm::patiently().await;
         // Nodes that start together check different stores, at different times.
         for turn in usize::from(fastrand::u16(..)).. {
             alarm.at(clock::now() + PAUSE).await;

@@ -56,7 +56,7 @@ impl Reporter {
 
     pub async fn run(self: Arc<Self>) {
         let shared = &self.shared;
-        let mut alarm = Alarm::new().expect("a node that starts has files to spare");
+        let mut alarm = Alarm::patiently().await;
         loop {
             shared.report_due.notified().await;
             let (due, slack) = {
