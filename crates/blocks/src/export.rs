@@ -1,5 +1,6 @@
 //! Saving and lending an engine's blocks. Both block, up to a deadline.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use super::transfer::{Ask, Loan};
 use super::{LOOKUP_TIME, Mover, hybrid};
 
 /// The saves that wait for each saver. More are dropped.
-const WAITING_SAVES: usize = 64;
+pub const WAITING_SAVES: usize = 64;
 /// For each batch of a save. An export waits for the engine's step, which may be a long prefill.
 const SAVE_TIME: Duration = Duration::from_secs(10);
 /// The plug-in keeps its engine stepping for at least this long after it has asked for a save.
@@ -35,9 +36,8 @@ pub struct Save {
     pub ends: Vec<usize>,
 }
 
-pub fn start_saver(mover: Weak<Mover>) -> flume::Sender<Save> {
-    let (sender, saves) = flume::bounded::<Save>(WAITING_SAVES);
-    std::thread::spawn(move || {
+pub fn start_saver(mover: Weak<Mover>, saves: flume::Receiver<Save>) -> io::Result<()> {
+    std::thread::Builder::new().spawn(move || {
         for save in saves {
             let Some(mover) = mover.upgrade() else { return };
             if let Some(plugin) = save.plugin.upgrade() {
@@ -49,8 +49,8 @@ pub fn start_saver(mover: Weak<Mover>) -> flume::Sender<Save> {
             }
             mover.metrics.open_saves.dec();
         }
-    });
-    sender
+    })?;
+    Ok(())
 }
 
 impl Mover {

@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use quillpath_core::chain::BlockKind;
@@ -135,10 +135,11 @@ impl Mover {
         stores: watch::Receiver<Vec<Member>>,
         patience: Duration,
         metrics: BlockMetrics,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>> {
         let secret = socket.secret.unmarked().unwrap_or(socket.secret.as_saved());
         let transfer = Transfer::with_patience(network, stores.clone(), secret, patience);
-        let mover = Arc::new_cyclic(|this| Self {
+        let queues: [_; SAVERS] = std::array::from_fn(|_| flume::bounded(export::WAITING_SAVES));
+        let mover = Arc::new(Self {
             socket: socket.clone(),
             rank,
             name: name.into(),
@@ -150,11 +151,14 @@ impl Mover {
             patience,
             peers_record: Record::default(),
             stores_record: Record::default(),
-            savers: std::array::from_fn(|_| export::start_saver(this.clone())),
+            savers: queues.each_ref().map(|it| it.0.clone()),
             metrics,
         });
+        for (_, saves) in queues {
+            export::start_saver(Arc::downgrade(&mover), saves).context("cannot start a thread")?;
+        }
         socket.ranks.add(&mover);
-        mover
+        Ok(mover)
     }
 
     fn plugin(&self) -> Option<Arc<Plugin>> {

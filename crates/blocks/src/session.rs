@@ -327,12 +327,16 @@ impl<H: Host> Session<'_, H> {
             mover: self.mover.clone(),
             plugin: self.plugin.clone(),
             permit: permit.clone(),
-            request: name,
+            request: name.clone(),
             block_time: self.host.time_to_compute(chain.layout.block_tokens() as u32),
             from_peer: from_peer.clone(),
         };
         // Each of the engine's requests has one load at a time, which bounds these threads.
-        std::thread::spawn(move || load.run(&chain, hit, start.min(end)..end));
+        let run = move || load.run(&chain, hit, start.min(end)..end);
+        if let Err(error) = std::thread::Builder::new().spawn(run) {
+            tracing::debug!("a load has no thread, so the engine computes its blocks: {error}");
+            self.plugin.end_load(name, start.min(end));
+        }
     }
 
     fn count(&self, name: &str, (held, loaded): (usize, usize), hit: usize) {

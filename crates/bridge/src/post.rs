@@ -240,6 +240,7 @@ impl Post {
                 let (name, patience) = (args.holder.name(), args.holder.patience());
                 Mover::start(it, (rank, &name), network, uplink.stores(), patience, moves)
             });
+            let mover = mover.transpose()?;
             if let Some(mover) = &mover {
                 uplink.declare_block_secret(mover.transfer.secret_id());
                 tokio::spawn(uplink.clone().report_unreached_stores());

@@ -101,11 +101,20 @@ pub fn as_router(main: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
     })
 }
 
+const IDLE_THREADS_LIFE: Duration = Duration::from_secs(30);
+
 fn block_on(
     builder: &mut Builder,
     main: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    let runtime = builder.enable_all().build().context("cannot start the runtime")?;
+    builder.enable_all().thread_keep_alive(IDLE_THREADS_LIFE);
+    let runtime = builder.build().context("cannot start the runtime")?;
+    // Blocking work that can have no new thread waits for an old one, but panics if there is none.
+    runtime.spawn(async {
+        while tokio::task::spawn_blocking(|| ()).await.is_ok() {
+            tokio::time::sleep(IDLE_THREADS_LIFE / 3).await;
+        }
+    });
     let outcome = runtime.block_on(main);
     // The role has drained, and the process is about to end. Shutting the runtime down would make
     // any thread panic that still uses its timers or awaits its tasks.

@@ -16,6 +16,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -380,16 +381,22 @@ fn streams<'a, T>(
     streams
 }
 
-/// The first item runs on this thread, and each of the others on its own.
+/// The first item runs on this thread, and each of the others on its own. One that can have no
+/// thread follows the first.
 fn in_parallel<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
-    let (mut items, work) = (items.into_iter(), &work);
-    let Some(first) = items.next() else { return Vec::new() };
+    // A thread that fails to start drops whatever it was given.
+    let items = Vec::from_iter(items.into_iter().map(|it| Mutex::new(Some(it))));
+    let run = &|item: &Mutex<Option<T>>| work(item.lock().take().expect("each item runs once"));
     std::thread::scope(|scope| {
-        let others: Vec<_> = items.map(|item| scope.spawn(move || work(item))).collect();
-        let others = others.into_iter().map(|it| it.join().expect("a transfer's thread panicked"));
-        std::iter::once(work(first)).chain(others).collect()
+        let spawn = |item| std::thread::Builder::new().spawn_scoped(scope, move || run(item)).ok();
+        let threads = Vec::from_iter([None].into_iter().chain(items.iter().skip(1).map(spawn)));
+        let finish = |(item, thread): (_, Option<ScopedJoinHandle<R>>)| match thread {
+            Some(thread) => thread.join().expect("a transfer's thread panicked"),
+            None => run(item),
+        };
+        items.iter().zip(threads).map(finish).collect()
     })
 }
