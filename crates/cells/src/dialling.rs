@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::link::Link;
 use crate::peers::Contact;
+use crate::policy::helm;
 use crate::{Cells, TICK};
 
 impl Cells {
@@ -87,7 +88,9 @@ impl Cells {
                     link.router.get_or_init(|| new.router.clone());
                     profile = Some(new);
                 }
-                (FromCell::Pulse(probed, pulse), Some(profile)) => {
+                (FromCell::Pulse(probed, mut pulse), Some(profile)) => {
+                    pulse.course.take_if(|it| !helm::is_plausible(it));
+                    pulse.passes_to.retain(|it| helm::is_plausible(&it.1));
                     let (link, profile, heard_at) = (link.clone(), profile.clone(), clock::now());
                     link.answered(heard_at - probed);
                     let lost = profile.models.iter().filter(|it| it.served_as.is_empty());

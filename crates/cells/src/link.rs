@@ -1,7 +1,7 @@
 //! A link that this router has dialled, and the requests that are open on it.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -56,10 +56,23 @@ struct Open {
     /// Until the reply's last part has come.
     kept: Option<KeptId>,
     received: u64,
+    /// The [`weight`] of the parts that its call has yet to take.
+    unread: Arc<AtomicUsize>,
+}
+
+fn weight(part: &ReplyPart) -> usize {
+    let body = if let ReplyPart::Body { bytes, .. } = part { bytes.len() } else { 0 };
+    size_of::<ReplyPart>() + body
 }
 
 impl Open {
     fn deliver(&mut self, part: ReplyPart) {
+        // This is twice a window in parts of one byte. A router that ignores its window ends the reply.
+        const MOST_UNREAD: usize = 2 * WINDOW_BYTES * (size_of::<ReplyPart>() + 1);
+        if self.unread.fetch_add(weight(&part), Relaxed) > MOST_UNREAD {
+            (self.parts, self.kept) = (mpsc::unbounded_channel().0, None);
+            return;
+        }
         match &part {
             _ if is_final(&part) => self.kept = None,
             ReplyPart::Body { bytes, .. } => self.received += bytes.len() as u64,
@@ -182,6 +195,7 @@ impl Link {
     /// Warns the requests whose model `is_lost`.
     pub fn doubt(&self, is_lost: impl Fn(Option<&Arc<str>>) -> bool) {
         for call in self.calls.lock().values().filter(|it| is_lost(it.model.as_ref())) {
+            call.unread.fetch_add(weight(&ReplyPart::InDoubt), Relaxed);
             _ = call.parts.send(ReplyPart::InDoubt);
         }
     }
@@ -211,11 +225,18 @@ impl Link {
     fn open(self: &Arc<Self>, model: Option<Arc<str>>) -> (CallId, Call) {
         let (id, (sender, parts)) = (self.new_id(), mpsc::unbounded_channel());
         let tie = Arc::new(Mutex::new(Tie { link: self.clone(), id, taken: 0, is_settled: false }));
-        let open =
-            Open { model, parts: sender, tie: Arc::downgrade(&tie), kept: None, received: 0 };
+        let unread = Arc::<AtomicUsize>::default();
+        let open = Open {
+            model,
+            parts: sender,
+            tie: Arc::downgrade(&tie),
+            kept: None,
+            received: 0,
+            unread: unread.clone(),
+        };
         _ = self.enter(id, open);
         let (in_line, patience, deadline, taken, is_kept) = Default::default();
-        (id, Call { in_line, tie, parts, patience, deadline, taken, is_kept })
+        (id, Call { in_line, tie, parts, unread, patience, deadline, taken, is_kept })
     }
 
     /// Gives the call back if the link has closed.
@@ -281,6 +302,7 @@ pub struct Call {
     in_line: Option<InLine>,
     tie: Arc<Mutex<Tie>>,
     parts: mpsc::UnboundedReceiver<ReplyPart>,
+    unread: Arc<AtomicUsize>,
     /// For a link that is too full to take the request.
     patience: Option<Pin<Box<Sleep>>>,
     deadline: Option<Pin<Box<Sleep>>>,
@@ -334,6 +356,7 @@ impl Stream for Call {
             }
         }
         let part = ready!(self.parts.poll_recv(cx));
+        self.unread.fetch_sub(part.as_ref().map_or(0, weight), Relaxed);
         match &part {
             Some(ReplyPart::Body { bytes, .. }) => self.taken += bytes.len(),
             Some(ReplyPart::Kept(_)) => self.is_kept = true,
@@ -343,5 +366,23 @@ impl Stream for Call {
             self.tie.lock().is_settled = true;
         }
         Poll::Ready(part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_reply_that_ignores_its_window_is_ended() {
+        for (size, count, is_ended) in [(1, WINDOW_BYTES, false), (WINDOW_BYTES, 1000, true)] {
+            let (parts, unread) = mpsc::unbounded_channel();
+            let (model, tie, kept, received, weight) = Default::default();
+            let mut open = Open { model, parts, tie, kept, received, unread: weight };
+            let part =
+                ReplyPart::Body { bytes: vec![0; size].into(), is_last: false, tokens: None };
+            (0..count).for_each(|_| open.deliver(part.clone()));
+            assert_eq!((unread.is_closed(), unread.len() < count), (is_ended, is_ended));
+        }
     }
 }

@@ -59,6 +59,13 @@ pub fn latest(courses: impl Iterator<Item = Course>) -> Option<Course> {
     courses.max_by_key(|it| (it.edition, it.weight.target.to_bits(), it.fill.value.to_bits()))
 }
 
+/// Whether another router's course can be reckoned with. A ramp's rounding may pass its ends.
+pub fn is_plausible(&Course { edition, weight, fill }: &Course) -> bool {
+    let is_within =
+        |it: Ramp, most| [it.value, it.target].iter().all(|it| (-0.01..=most).contains(it));
+    edition < u64::MAX / 2 && is_within(weight, 1e30) && is_within(fill, 1.01)
+}
+
 pub fn is_draining(course: &Course) -> bool {
     course.fill.target == 0.0
 }
@@ -140,5 +147,20 @@ impl Helm {
         self.edition = edition;
         let fill = Ramp { target, left, ..old.fill };
         self.course = Some((now, Course { edition, fill, ..old }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_course_that_can_be_steered_from_is_plausible() {
+        let sound = Course { edition: 1, weight: steady(2400.0), fill: steady(1.0) };
+        assert!(is_plausible(&sound) && !is_plausible(&Course { edition: u64::MAX, ..sound }));
+        for odd in [f32::NAN, f32::INFINITY, -1.0].map(|target| Ramp { target, ..steady(1.0) }) {
+            assert!(!is_plausible(&Course { fill: odd, ..sound }));
+            assert!(!is_plausible(&Course { weight: odd, ..sound }));
+        }
     }
 }

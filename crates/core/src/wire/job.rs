@@ -149,6 +149,27 @@ pub enum Update {
 }
 
 impl Update {
+    /// The same, with no number so large that a sum of them could overflow. Only a faulty worker's
+    /// are changed.
+    pub fn bounded(mut self) -> Self {
+        const LONGEST: Duration = Duration::from_secs(30 * 24 * 3600);
+        let shorten = |time: &mut Duration| *time = LONGEST.min(*time);
+        match &mut self {
+            Self::Progress(time)
+            | Self::Lagging(time)
+            | Self::Overtaken(time)
+            | Self::Fetched(time) => shorten(time),
+            Self::Began { token_time, own, .. } => [token_time, own].into_iter().for_each(shorten),
+            Self::Prefilled(ticket) => shorten(&mut ticket.life),
+            _ => {}
+        }
+        if let Self::Began { sources, .. } | Self::RelayHead { sources, .. } = &mut self {
+            let TokenSources { fast, peer, store, computed } = sources;
+            [fast, peer, store, computed].into_iter().for_each(|it| *it = (*it).min(u32::MAX / 4));
+        }
+        self
+    }
+
     /// Whether both ends count it, so that it arrives once and in order even if a bridge's link
     /// breaks. The others are repeated, or no longer matter. A router cannot count what it does not
     /// know, so a new one that is numbered needs a [`Feature`](super::Feature).
@@ -353,5 +374,21 @@ impl TokenSources {
         let peer = self.peer.min(cached);
         let store = self.store.min(cached - peer);
         Self { fast: cached - peer - store, peer, store, computed: prompt - cached }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_faulty_workers_numbers_can_be_added_up() {
+        let sources = TokenSources { fast: u32::MAX, peer: u32::MAX, store: 1, computed: 2 };
+        let (token_time, own) = (Duration::MAX, Duration::MAX);
+        let began = Update::Began { sources, tokens: Vec::new(), token_time, own }.bounded();
+        let Update::Began { sources, token_time, own, .. } = began else { panic!() };
+        assert!(sources.cached().checked_add(sources.computed).is_some() && sources.computed == 2);
+        let Update::Progress(more) = Update::Progress(Duration::MAX).bounded() else { panic!() };
+        assert!((token_time * u32::MAX).checked_add(own + more).is_some());
     }
 }

@@ -92,6 +92,30 @@ fn bytes_of(news: &News) -> usize {
     }
 }
 
+/// What kind of report it is, if each of that kind says all that the last did.
+fn kind_of_report(news: &News) -> Option<u8> {
+    match news {
+        News::Overdue => Some(0),
+        News::Update(Update::Progress(_)) => Some(1),
+        News::Update(Update::RelayUsage(_)) => Some(2),
+        News::Update(Update::Stalled { .. }) => Some(3),
+        News::Update(Update::Lagging(_)) => Some(4),
+        News::Update(Update::Leaving) => Some(5),
+        _ => None,
+    }
+}
+
+/// Reports weigh nothing, so for a reader that is behind, one replaces the last of its kind unless
+/// other news lies between them.
+fn append(unread: &mut VecDeque<News>, news: News) {
+    if let Some(kind) = kind_of_report(&news).filter(|_| unread.len() >= FEW_UPDATES)
+        && let Some(age) = unread.iter().rev().map_while(kind_of_report).position(|it| it == kind)
+    {
+        unread.remove(unread.len() - 1 - age);
+    }
+    unread.push_back(news);
+}
+
 fn has_answer(update: &Update) -> bool {
     matches!(update, Update::Tokens(_) | Update::RelayBody(_) | Update::RelayTraced { .. })
 }
@@ -220,7 +244,7 @@ impl Inbox {
         if !has_room {
             return false;
         }
-        queue.news.push_back(news);
+        append(&mut queue.news, news);
         // One that waits for its turn stays the reader, so that urgent news can wake it sooner.
         match &queue.reader {
             Some(Reader { waker, seat: Some(seat) }) if may_wait => {
@@ -283,5 +307,25 @@ impl Drop for Updates {
     /// The tap holds the request's accounts, which are settled where the request ends.
     fn drop(&mut self) {
         self.close_tap();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_do_not_pile_up_and_the_last_of_each_kind_is_kept() {
+        let mut unread = VecDeque::new();
+        for second in 1..=1000 {
+            append(&mut unread, News::Overdue);
+            append(&mut unread, News::Update(Update::Progress(Duration::from_secs(second))));
+        }
+        assert_eq!(unread.len(), FEW_UPDATES);
+        let last = unread.back();
+        assert!(matches!(last, Some(News::Update(Update::Progress(it))) if it.as_secs() == 1000));
+        append(&mut unread, News::Update(Update::Failed));
+        append(&mut unread, News::Overdue);
+        assert_eq!(unread.len(), FEW_UPDATES + 2);
     }
 }

@@ -264,6 +264,7 @@ impl Watcher for Workers {
 
     fn update(&self, slot: Slot, id: JobId, update: Update) {
         let Some(worker) = self.get(slot) else { return };
+        let update = update.bounded();
         worker.model.pool.heard(slot);
         if let Update::Refused(load) = &update {
             worker.model.pool.handed_back(clock::now(), slot, Load::clone(load));

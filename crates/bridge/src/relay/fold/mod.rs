@@ -22,6 +22,9 @@ const PLAIN: &str = "model prompt messages suffix stream user metadata store cac
     reasoning_effort include_reasoning thinking_token_budget verbosity tool_choice \
     parallel_tool_calls n top_logprobs";
 const NULL: &str = "null";
+/// The memory that a fold may take beside what its answers say. It is measured after so many bytes.
+const MOST_OTHER_BYTES: usize = 32 << 20;
+const MEASURED_EVERY: usize = 1 << 20;
 
 /// Whether a stream can stand in for the response to a request with these fields, which has so many
 /// `answers`. journal/folding.md has the evidence.
@@ -135,6 +138,11 @@ impl Object {
         Ok(if is_blank(json) { 0 } else { json.len() - 2 })
     }
 
+    fn memory(&self) -> usize {
+        let field = |(name, json): (&String, &String)| name.len() + json.len();
+        self.0.iter().map(field).sum::<usize>() + self.0.len() * size_of::<[String; 2]>()
+    }
+
     fn json(&self) -> String {
         let field = |(name, json): (&String, _)| format!("{}:{json}", serde_json::json!(name));
         format!("{{{}}}", Vec::from_iter(self.0.iter().map(field)).join(","))
@@ -205,6 +213,12 @@ impl Answer {
         Ok(bytes)
     }
 
+    fn memory(&self) -> usize {
+        let calls = self.calls.values().flat_map(|it| [&it.fields, &it.function]);
+        let objects = calls.chain(&self.message).chain([&self.fields, &self.logprobs]);
+        size_of::<Self>() + objects.map(|it| size_of::<Object>() + it.memory()).sum::<usize>()
+    }
+
     fn finish(mut self, index: u32) -> Result<String, Unfit> {
         self.fields.set("index", &index.to_string());
         let logprobs = if self.logprobs.0.is_empty() { NULL.into() } else { self.logprobs.json() };
@@ -269,6 +283,8 @@ pub struct Fold {
     fields: Object,
     answers: BTreeMap<u32, Answer>,
     bytes: usize,
+    /// The size of the events since its memory was last measured.
+    unmeasured: usize,
 }
 
 impl Fold {
@@ -285,6 +301,14 @@ impl Fold {
                 "object" => self.fields.set(name, &value.get().replace(".chunk", "")),
                 "id" | "created" if self.fields.get(&name) != NULL => {}
                 _ => self.fields.set(name, value.get()),
+            }
+        }
+        self.unmeasured += data.len();
+        if self.unmeasured > MEASURED_EVERY {
+            self.unmeasured = 0;
+            let answers: usize = self.answers.values().map(Answer::memory).sum();
+            if self.fields.memory() + answers > self.bytes + MOST_OTHER_BYTES {
+                return Err(Unfit::Unknown);
             }
         }
         Ok(())

@@ -184,3 +184,16 @@ fn numbers_and_halves_of_characters_stay_as_they_were_written() {
     let whole = String::from_utf8(fold.finish().unwrap().into()).unwrap();
     assert!(whole.contains(r#""\ud83d\uddfc""#) && whole.contains("555,-0.10000000000000000555]"));
 }
+
+#[test]
+fn endless_new_fields_end_a_fold() {
+    let events: [fn(usize) -> Value; 2] = [
+        |at| json!({format!("{at:01000}"): 1}),
+        |at| json!({"choices": [{"index": at, "more": "a".repeat(1000)}]}),
+    ];
+    for event in events {
+        let mut fold = Fold::default();
+        let added = (0..40_000).try_for_each(|at| fold.add(event(at).to_string().as_bytes()));
+        assert_eq!(added, Err(Unfit::Unknown));
+    }
+}
