@@ -24,7 +24,7 @@ pub struct Trial {
 pub(super) struct Habits {
     pub prints_schemas: Option<bool>,
     pub uses_harmony: Option<bool>,
-    pub streams_lack_usage: bool,
+    pub streams_lack_fields: bool,
     /// Whether a piece of a chat in each kind of place adds to the prompt.
     pub counted_places: HashMap<u64, bool>,
 }

@@ -17,6 +17,7 @@ mod sampling;
 mod tasks;
 mod tokenising;
 mod usage;
+mod wholes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -326,6 +327,9 @@ impl Engine {
         let path = self.task.path();
         let response = self.send_by((client, &|| true), Method::POST, path, &[], body).await?;
         let reply = self.successful(path, response).await?;
+        if self.task == Task::Generate {
+            self.note_whole(&reply);
+        }
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
     }
 }

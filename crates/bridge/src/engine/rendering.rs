@@ -17,15 +17,6 @@ use crate::work::work_on;
 const HARMONY: &str = "<|channel|>";
 
 impl Engine {
-    /// Whether its streams may have all that its whole responses do.
-    pub fn may_fold(&self) -> bool {
-        !self.habits.lock().streams_lack_usage
-    }
-
-    pub fn stop_folding(&self) {
-        self.habits.lock().streams_lack_usage = true;
-    }
-
     /// Whether its template prints a tool's schema as it is.
     pub async fn prints_schemas(&self, kind: EngineKind, model: &str) -> anyhow::Result<bool> {
         if let Some(verdict) = self.habits.lock().prints_schemas {

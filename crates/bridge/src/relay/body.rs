@@ -183,6 +183,12 @@ impl Outgoing {
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
         let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
         let mut given = allowed_fields(body)?;
+        let format = field::<String>(&given, "encoding_format");
+        anyhow::ensure!(
+            changes.task != Task::Embed || format.is_none_or(|it| it != "bytes"),
+            "`encoding_format` cannot be `bytes`, since its header `metadata` is not relayed; ask \
+             for `base64` or `bytes_only`"
+        );
         let is_task = changes.task != Task::Generate;
         let place = if is_task { Place::Input } else { Place::Message };
         for (name, value) in &mut given {

@@ -20,7 +20,7 @@ const PLAIN: &str = "model prompt messages suffix stream user metadata store cac
     structured_outputs grammar json_schema regex ebnf chat_template_kwargs add_generation_prompt \
     continue_final_message add_special_tokens skip_special_tokens truncate_prompt_tokens \
     reasoning_effort include_reasoning thinking_token_budget verbosity tool_choice \
-    parallel_tool_calls n top_logprobs";
+    parallel_tool_calls n top_logprobs ignore_stop_in_reasoning";
 const NULL: &str = "null";
 /// The memory that a fold may take beside what its answers say. It is measured after so many bytes.
 const MOST_OTHER_BYTES: usize = 32 << 20;
@@ -43,8 +43,8 @@ pub fn can_fold<'a>(
             "tools" => kind == LlamaCpp,
             // vLLM's parsers misread withheld text, and llama.cpp loses that at a limit.
             "stop" | "stop_token_ids" => kind == Sglang || !is_chat && kind != LlamaCpp,
-            // llama.cpp leaves out those of tokens that it sends no text for.
-            "logprobs" => json == "false" || kind != LlamaCpp,
+            // llama.cpp and SGLang's chats leave out those of tokens that they send no text for.
+            "logprobs" => json == "false" || kind != LlamaCpp && !(is_chat && kind.is_sglang()),
             "return_token_ids" => json == "false" || kind == Vllm,
             "echo" | "use_beam_search" => json == "false",
             _ => PLAIN.split_whitespace().any(|it| it == name),
