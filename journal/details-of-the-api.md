@@ -8,7 +8,7 @@ When the model runs on real engines, the following are refused too. Stand-ins ac
 
 | Refused | Unless |
 |---|---|
-| `thinking.budget_tokens` on SGLang and llama.cpp | It is at least `max_tokens` minus one, as Claude Code's is, so that it would never take effect. vLLM takes any budget, with `--reasoning-parser` |
+| `thinking.budget_tokens` on SGLang, llama.cpp and vLLM before 0.34 | It is at least `max_tokens` minus one, as Claude Code's is, so that it would never take effect. A later vLLM takes any budget, with `--reasoning-parser` |
 | On SGLang and llama.cpp, the fields of vLLM's that they lack: `thinking_token_budget`, `structured_outputs` and `include_stop_str_in_output`, and on llama.cpp also `min_tokens`, `repetition_penalty`, `stop_token_ids` and `skip_special_tokens: false` | |
 | A custom tool's grammar, which no engine enforces | |
 | A provider's web search | `tool_choice` rules it out |

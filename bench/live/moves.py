@@ -142,7 +142,10 @@ def cases(parser: str) -> Iterator[tuple[str, Json]]:
     yield "sampled calls", chat(parser, temperature=1, min_p=0.15)
     if PARSERS[parser]:
         yield "calls after text", chat(f"{parser} after text")
-        yield "a budget", chat(plain, thinking_token_budget=12, max_tokens=20)
+        version = request(f"http://{Cutter.engine}/version").json()["version"]
+        # A bridge gives an earlier release no budget.
+        if [*map(int, version.split(".")[:2])] >= [0, 34]:
+            yield "a budget", chat(plain, thinking_token_budget=12, max_tokens=20)
         yield "one call", chat(parser, parallel_tool_calls=False, max_tokens=120)
     else:
         prompt = "<|im_start|>user\ntext<|im_end|>\n<|im_start|>assistant\n"

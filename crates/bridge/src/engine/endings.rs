@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use bytes::Bytes;
 use futures_util::FutureExt;
 use hyper::Method;
 use quillpath_engine::trial_salt;
@@ -39,11 +38,7 @@ fn looks_like_an_end(text: &str) -> bool {
 impl Engine {
     /// Whether its finish reason for an answer with calls can be believed.
     pub async fn gives_true_reasons(&self) -> bool {
-        let page = timeout(PATIENCE, self.ask(Method::GET, "/version", Bytes::new())).await;
-        let page = page.ok().and_then(Result::ok).unwrap_or_default();
-        let page: Value = serde_json::from_slice(&page).unwrap_or_default();
-        let numbers = page["version"].as_str().unwrap_or_default().split('.');
-        numbers.map_while(|it| it.parse::<u32>().ok()).ge(TRUE_REASONS_SINCE)
+        matches!(timeout(PATIENCE, self.is_at_least(TRUE_REASONS_SINCE)).await, Ok(Ok(true)))
     }
 
     /// Whether an answer with calls, whose last token is given, ended of itself. One that

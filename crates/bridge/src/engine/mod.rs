@@ -255,6 +255,14 @@ impl Engine {
         Ok(settings)
     }
 
+    /// Whether vLLM says that it is of this release or a later one.
+    pub async fn is_at_least(&self, release: [u32; 2]) -> anyhow::Result<bool> {
+        let page = self.ask(Method::GET, "/version", Bytes::new()).await?;
+        let page: Value = serde_json::from_slice(&page).unwrap_or_default();
+        let numbers = page["version"].as_str().unwrap_or_default().split('.');
+        Ok(numbers.map_while(|it| it.parse::<u32>().ok()).ge(release))
+    }
+
     /// Each rank's load. There is none if the engine does not report it.
     pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<BTreeMap<u16, Gauges>> {
         let (path, parse): (_, fn(&[u8], bool) -> _) = match kind.is_sglang() {

@@ -73,6 +73,8 @@ pub struct Outgoing {
     pub answers: u32,
     /// It has several prompts, and asks for none to be cut.
     pub is_whole_batch: bool,
+    /// It limits the model's thinking.
+    pub has_budget: bool,
     /// The bridge is to pass on only so many of a ranking's results.
     pub best: Option<NonZeroUsize>,
     /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
@@ -278,6 +280,7 @@ impl Outgoing {
             wants_usage,
             answers,
             is_whole_batch: prompts > 1 && kept_tokens.is_none(),
+            has_budget: given.get("thinking_token_budget").is_some_and(|it| it.get() != "null"),
             best,
             kept_tokens,
             truncation,

@@ -39,6 +39,11 @@ const TOKENS_WAIT: Duration = Duration::from_millis(500);
 const WHOLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How vLLM refuses a template's variables if it uses Mistral's own tokeniser.
 const NO_VARIABLES: &[u8] = b"chat_template is not supported for Mistral";
+/// An earlier vLLM can leave a finished request's budget to the one that takes its row in the batch.
+const SAFE_BUDGETS_SINCE: [u32; 2] = [0, 34];
+const UNSAFE_BUDGET: &str = "`thinking.budget_tokens` and `thinking_token_budget` need an engine \
+    whose /version is vLLM 0.34 or later, since an earlier one applies them to other requests too; \
+    ask for `adaptive` thinking, which only `max_tokens` limits";
 
 /// vLLM may know a request by this header alone, and any client can choose any value.
 fn with_own_id((name, mut value): (String, String)) -> (String, String) {
@@ -140,6 +145,13 @@ impl RelayJob {
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
         request.body = bulk.put_back(request.body);
+        if request.has_budget && is_vllm && !only_counts {
+            match Box::pin(self.engine.is_at_least(SAFE_BUDGETS_SINCE)).await {
+                Ok(true) => {}
+                Ok(false) => return Ok(refer(400, UNSAFE_BUDGET)),
+                Err(_) => return Ok(self.hand_back()),
+            }
+        }
         if let Some(refusal) = self.check_template(&mut request.body).await? {
             return Ok(refusal);
         } else if only_counts {
