@@ -322,7 +322,7 @@ impl Call {
     fn block(&self, taken: &mut HashSet<String>, writer: &Writer) -> Block {
         let id = match !self.id.is_empty() && taken.insert(self.id.clone()) {
             true if writer.format.keeps_call_ids() => self.id.clone(),
-            true => unique_call_id(&self.id, fastrand::u64(..)),
+            true => unique_call_id(&self.id, &self.name, fastrand::u64(..)),
             false => format!("call_{:016x}", fastrand::u64(..)),
         };
         Block::Call { id, name: self.name.clone() }

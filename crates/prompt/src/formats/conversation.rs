@@ -1,6 +1,6 @@
 //! Collects a request's messages, in an order that engines and templates take.
 
-use super::echoes::restore_call_id;
+use super::echoes::restore_call_ids;
 use super::pairing::pair_results;
 use crate::chat::{Chat, Content, Message, Part};
 use crate::text::Text;
@@ -71,9 +71,7 @@ impl Conversation {
     pub fn finish(mut self, separator: &str, is_continued: bool) -> Chat {
         self.show_images();
         let has_stray_results = pair_results(&mut self.messages);
-        for Message { calls, tool_call_id, .. } in &mut self.messages {
-            calls.iter_mut().map(|it| &mut it.id).chain(tool_call_id).for_each(restore_call_id);
-        }
+        restore_call_ids(&mut self.messages);
         if let Some(last) =
             self.messages.last_mut().filter(|it| it.is("assistant") && !is_continued)
         {
