@@ -3,6 +3,7 @@
 import pytest
 from fleet import ask
 from spelling import SECRET, encode, parse
+from test_engine_quirks import of_release
 from test_moved_streams import CHAT, USAGE, fleet, told, told_soundly
 
 THOUGHT, PHRASE = encode("<think>1 2 3"), encode(" time is up</think>")
@@ -35,7 +36,11 @@ CASES = {
         {"stop": ["zzzzzzz"]},
         {"parse": with_header},
     ),
-    "a budget": ("<think></think>", {"thinking_token_budget": 5}, {"write": within_budget}),
+    "a budget": (
+        "<think></think>",
+        {"thinking_token_budget": 5},
+        {"write": within_budget, "on_get": of_release("0.34.0")},
+    ),
 }
 
 

@@ -42,7 +42,10 @@ impl Body {
     /// A converted request's settings, as the engine is sent them.
     pub(crate) fn engine_settings<'a>(&self, settings: &'a Record) -> Cow<'a, Record> {
         let settings = self.dialect.settings(settings);
-        if self.dialect != Dialect::LlamaCpp {
+        if self.dialect == Dialect::Sglang && !self.stop.is_empty() && self.may_think() {
+            // As its own Messages endpoint does.
+            return Cow::Owned(settings.into_owned().with("ignore_stop_in_reasoning", true));
+        } else if self.dialect != Dialect::LlamaCpp {
             return settings;
         }
         // The router looks for all but the empty ones, at which llama.cpp would stop at once.
@@ -54,6 +57,11 @@ impl Body {
         // The stream may be left before its usage, which these timings also give.
         let streamed = settings.with("timings_per_token", true).with("stream", true);
         Cow::Owned(streamed.with("stream_options", options))
+    }
+
+    fn may_think(&self) -> bool {
+        let Input::Chat(chat) = &self.content.input else { return false };
+        chat.variables.get("enable_thinking").is_none_or(Value::is_true)
     }
 
     /// Refuses what the dialect has no words for, as encoding it for an engine would.
