@@ -35,7 +35,7 @@ So the last token of an answer that ends at a stop string is spelt too. If it is
 
 ## Limits
 
-- An escaped stop string stays in the arguments of the call that it cuts. Removing it could damage a whole call: a file's text often ends in `\n`, and so does the token that closes its call.
+- A stop string of JSON's own punctuation [stays in the arguments](bugs/stop_string_stays_in_arguments.md) of the call that it cuts.
 - With no id or no spelling, only an end token like `<|end|>` is recognised.
 - SGLang and llama.cpp withhold only a real opening of a stop string, or parse text alone. They are left as they were, and 56 of 56 agreed on live llama.cpp.
 

@@ -107,14 +107,14 @@ impl<'a> Choice<'a> {
         self.finish_reason.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// How much it adds to the answer's reasoning, text and arguments.
-    pub fn said_bytes(&self) -> usize {
-        let mut bytes = 0;
+    /// Appends what it adds to the answer's reasoning, text and arguments, and returns its length.
+    pub fn add_said(&self, said: &mut String) -> usize {
+        let before = said.len();
         self.each_piece(|part, text| match part {
             Part::CallId(_) | Part::Name(_) => {}
-            _ => bytes += text.len(),
+            _ => said.push_str(&text),
         });
-        bytes
+        said.len() - before
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = u32> {

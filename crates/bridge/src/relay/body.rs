@@ -17,6 +17,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use super::fold::can_fold;
 use super::replies::error_body;
 use super::scrub::{Place, may_have_media_ids, passes, without_media_ids};
+use super::stops::StopTokens;
 use super::{CallWatch, Evidence, RunningCounts, Stops, Truncation};
 
 /// Fields that would make a notice more than one unstreamed token.
@@ -172,7 +173,10 @@ fn is_on(fields: &Object, name: &str) -> bool {
 fn take_over_stops(fields: &mut Object) -> serde_json::Result<Option<Stops>> {
     const KEEP: &str = "include_stop_str_in_output";
     let hides_ids = !is_on(fields, "return_token_ids");
-    let stops = Stops::new(&stop_strings(fields), hides_ids).filter(|_| !is_on(fields, KEEP));
+    let given = field(fields, "stop_token_ids").unwrap_or_default();
+    let tokens = StopTokens { given, has_models_own: !is_on(fields, "ignore_eos") };
+    let stops =
+        Stops::new(stop_strings(fields), tokens, hides_ids).filter(|_| !is_on(fields, KEEP));
     if stops.is_some() {
         set(fields, KEEP, &true)?;
         set(fields, "return_token_ids", &true)?;

@@ -9,82 +9,181 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use memchr::memmem;
 use quillpath_splice::{Chunk, Hiding, prompt_ids};
 use serde_json::Value;
 
 use super::RelayJob;
+use crate::engine::Engine;
 
 const REASONING: [&str; 2] = ["reasoning", "reasoning_content"];
+const REASON: &str = "/choices/0/stop_reason";
+/// An answer whose every event ends with the opening of a stop string waits for at most so many.
+const MOST_HELD: usize = 32;
+/// So many of an answer's last tokens are spelt to see how the model wrote its stop string.
+const RECENT_TOKENS: usize = 64;
+/// A parser may write these in a call's arguments, though the model has not.
+const PUNCTUATION: &str = r#""{}[],: "#;
 
 pub struct Stops {
+    strings: Vec<String>,
     /// So many bytes of a stop string can come before the event that completes it.
     reach: usize,
+    tokens: StopTokens,
     /// Only this has asked for the ids.
     hides_ids: bool,
-    /// Each answer's events, with the bytes that they add to it.
-    held: BTreeMap<i64, VecDeque<(Bytes, usize)>>,
+    answers: BTreeMap<i64, Answer>,
+}
+
+/// Those that end a request's answers.
+pub struct StopTokens {
+    pub given: Vec<u32>,
+    pub has_models_own: bool,
+}
+
+#[derive(Default)]
+struct Answer {
+    held: VecDeque<Held>,
+    /// The end of all that it has said.
+    tail: String,
+    tokens: VecDeque<u32>,
+}
+
+struct Held {
+    data: Bytes,
+    /// The bytes that it adds to its answer.
+    said: usize,
+    /// With it, the answer ends in the opening of a stop string.
+    is_open: bool,
+}
+
+impl Answer {
+    /// The events in which no stop string can begin, even if another engine goes on after them and
+    /// writes something else than this one has.
+    fn take_settled(&mut self, reach: usize) -> Vec<Bytes> {
+        let mut later: usize = self.held.iter().map(|it| it.said).sum();
+        let is_passed = |it: &&Held| {
+            later -= it.said;
+            it.said == 0 || later >= reach
+        };
+        let passed = self.held.iter().take_while(is_passed).count();
+        let closed = self.held.range(..passed).rposition(|it| !it.is_open).map_or(0, |at| at + 1);
+        let settled = if passed - closed > MOST_HELD { passed } else { closed };
+        self.held.drain(..settled).map(|it| it.data).collect()
+    }
 }
 
 impl Stops {
     /// It is none if vLLM would withhold nothing.
-    pub fn new(stops: &[String], hides_ids: bool) -> Option<Self> {
-        let longest = stops.iter().filter(|it| it.chars().count() > 1).map(String::len).max()?;
-        Some(Self { reach: longest - 1, hides_ids, held: BTreeMap::new() })
+    pub fn new(strings: Vec<String>, tokens: StopTokens, hides_ids: bool) -> Option<Self> {
+        let longest = strings.iter().filter(|it| it.chars().count() > 1).map(String::len).max()?;
+        Some(Self { strings, reach: longest - 1, tokens, hides_ids, answers: BTreeMap::new() })
     }
 
     /// Takes an event's data, and gives that of the events which are now settled.
     pub(super) async fn pass(&mut self, job: &RelayJob, data: Bytes) -> anyhow::Result<Vec<Bytes>> {
         let chunk = Chunk::read(&data);
         let [choice] = &chunk.choices[..] else {
-            let rest =
-                self.held.values_mut().filter(|_| data == "[DONE]").flat_map(|it| it.drain(..));
-            return Ok(rest.map(|it| it.0).chain([data.clone()]).collect());
+            let ended = self.answers.values_mut().filter(|_| data == "[DONE]");
+            let rest = ended.flat_map(|it| it.held.drain(..)).map(|it| it.data);
+            return Ok(rest.chain([data.clone()]).collect());
         };
-        let held = self.held.entry(choice.index.unwrap_or(0)).or_default();
+        let answer = self.answers.entry(choice.index.unwrap_or(0)).or_default();
+        answer.tokens.extend(choice.tokens());
+        answer.tokens.drain(..answer.tokens.len().saturating_sub(RECENT_TOKENS));
+        let said = choice.add_said(&mut answer.tail);
+        let excess = answer.tail.len().saturating_sub(self.reach);
+        answer.tail.drain(..answer.tail.floor_char_boundary(excess));
         let list = chunk.ids_in(&data).or_else(|| prompt_ids(&data)).filter(|_| self.hides_ids);
         if !(self.hides_ids && chunk.has_only_ids(&data)) {
             let shown = list.map_or_else(|| data.clone(), |it| Hiding::Null.apply(&data, it));
-            held.push_back((shown, choice.said_bytes()));
+            let is_open = self.strings.iter().any(|stop| ends_in_opening(&answer.tail, stop));
+            answer.held.push_back(Held { data: shown, said, is_open });
         }
         if !choice.is_last() {
-            let mut later: usize = held.iter().map(|it| it.1).sum();
-            let is_settled = |(_, said): &&(Bytes, usize)| {
-                later -= said;
-                *said == 0 || later >= self.reach
-            };
-            let settled = held.iter().take_while(is_settled).count();
-            return Ok(held.drain(..settled).map(|it| it.0).collect());
+            return Ok(answer.take_settled(self.reach));
         }
-        let mut events = Vec::from_iter(held.drain(..).map(|it| it.0));
-        let (engine, model) = (&job.engine, job.name_at_engine());
-        let has_stopped = matches!(choice.finish_reason.as_deref(), Some("stop" | "tool_calls"));
-        let ending =
-            match serde_json::from_slice::<Value>(&data)?["choices"][0]["stop_reason"].take() {
-                Value::String(stop) if has_stopped => {
-                    let end = match choice.tokens().last() {
-                        Some(token) => engine.spelling_if_end(&model, token).await?,
-                        None => None,
-                    };
-                    // The engine has searched the end token's text only because that was left in.
-                    let met = end.and_then(|it| opening_that_completes(&stop, &it));
-                    if let Some(last) = events.last_mut().filter(|_| met.is_some()) {
-                        let mut fields: Value = serde_json::from_slice(last)?;
-                        fields["choices"][0]["stop_reason"] = Value::Null;
-                        *last = fields.to_string().into();
+        let mut events = Vec::from_iter(answer.held.drain(..).map(|it| it.data));
+        if !matches!(choice.finish_reason.as_deref(), Some("stop" | "tool_calls")) {
+            return Ok(events);
+        }
+        let recent = Vec::from(std::mem::take(&mut answer.tokens));
+        let (engine, model, last) = (&job.engine, job.name_at_engine(), choice.tokens().last());
+        let ending = match serde_json::from_slice::<Value>(&data)?.pointer(REASON) {
+            Some(Value::String(stop)) => {
+                let end = match last {
+                    Some(token) => self.tokens.spelling(engine, &model, token).await?,
+                    None => None,
+                };
+                // The engine has searched that token's text only because it was left in.
+                match end
+                    .and_then(|(it, reason)| Some((opening_that_completes(stop, &it)?, reason)))
+                {
+                    Some((met, reason)) => {
+                        if let Some(last) = events.last_mut() {
+                            let mut fields: Value = serde_json::from_slice(last)?;
+                            fields
+                                .pointer_mut(REASON)
+                                .into_iter()
+                                .for_each(|it| *it = reason.into());
+                            *last = fields.to_string().into();
+                        }
+                        Ending::Text(met)
                     }
-                    Ending::Text(met.unwrap_or(stop))
+                    None => {
+                        Ending::of_stop(stop, &events, engine.detokenize(&model, recent)).await?
+                    }
                 }
-                token if has_stopped && choice.said_bytes() > 0 => {
-                    let token = serde_json::from_value(token).ok().or(choice.tokens().last());
-                    Ending::Token(match token {
-                        Some(token) => engine.detokenize(&model, vec![token]).await?,
-                        None => None,
-                    })
-                }
-                _ => return Ok(events),
-            };
+            }
+            reason if said > 0 => {
+                let named = reason.and_then(|it| it.as_u64()?.try_into().ok());
+                Ending::Token(match (named, last) {
+                    (Some(token), _) => spelling_within_text(engine, &model, token).await?,
+                    (None, Some(token)) => engine.detokenize(&model, vec![token]).await?,
+                    (None, None) => None,
+                })
+            }
+            _ => return Ok(events),
+        };
         Ok(without(&ending, events)?)
     }
+}
+
+impl StopTokens {
+    /// If the token is one of them: its text, and the `stop_reason` that vLLM gives for it.
+    async fn spelling(
+        &self,
+        engine: &Engine,
+        model: &str,
+        token: u32,
+    ) -> anyhow::Result<Option<(String, Option<u32>)>> {
+        if self.has_models_own
+            && let Some(text) = engine.spelling_if_end(model, token).await?
+        {
+            return Ok(Some((text, None)));
+        } else if !self.given.contains(&token) {
+            return Ok(None);
+        }
+        Ok(spelling_within_text(engine, model, token).await?.map(|it| (it, Some(token))))
+    }
+}
+
+/// SentencePiece leaves out the space before a text's first token, so this spells it after itself.
+async fn spelling_within_text(
+    engine: &Engine,
+    model: &str,
+    token: u32,
+) -> anyhow::Result<Option<String>> {
+    let spell = |times| engine.detokenize(model, vec![token; times]);
+    let (once, twice) = tokio::try_join!(spell(1), spell(2))?;
+    let second = || Some(twice.as_ref()?.strip_prefix(once.as_ref()?)?.to_owned());
+    Ok(second().or(once))
+}
+
+fn ends_in_opening(text: &str, stop: &str) -> bool {
+    // Few places have the first byte, so a long stop string costs little.
+    let starts = stop.bytes().take(1).flat_map(|it| memchr::memchr_iter(it, text.as_bytes()));
+    starts.map(|at| &text.as_bytes()[at..]).any(|it| stop.as_bytes().starts_with(it))
 }
 
 /// As much of a `token`'s text as an answer has, if the `stop` ends within it.
@@ -96,11 +195,32 @@ fn opening_that_completes(stop: &str, token: &str) -> Option<String> {
 
 enum Ending {
     Text(String),
+    /// A stop string, and the same as a parser writes it within a call's arguments.
+    Escaped(String, String),
     /// With its spelling, unless the engine withholds that.
     Token(Option<String>),
 }
 
 impl Ending {
+    /// An escaped stop string in a call is the model's own text if its last tokens have it `spelt` so.
+    async fn of_stop(
+        stop: &str,
+        events: &[Bytes],
+        spelt: impl Future<Output = anyhow::Result<Option<String>>>,
+    ) -> anyhow::Result<Self> {
+        let quoted = Value::from(stop).to_string();
+        let escaped = &quoted[1..quoted.len() - 1];
+        let has_call = || events.iter().any(|it| memmem::find(it, br#""arguments":"#).is_some());
+        let is_parsers = escaped != stop
+            && has_call()
+            && spelt.await?.is_some_and(|it| it.contains(stop) && !it.contains(escaped));
+        Ok(if is_parsers {
+            Self::Escaped(stop.into(), escaped.into())
+        } else {
+            Self::Text(stop.into())
+        })
+    }
+
     /// Its place in the end of one part of an answer, of which the last event has brought all from
     /// `new` on. The part that `is_last` may have only some of it, if a parser has dropped the rest.
     fn place_in(&self, text: &str, new: usize, part: Part, is_last: bool) -> Option<Range<usize>> {
@@ -108,9 +228,16 @@ impl Ending {
         let start = match self {
             Self::Token(Some(token)) => return found(token).filter(|it| it.start >= new),
             Self::Token(None) => text.rfind("<|").filter(|&at| at >= new && text.ends_with("|>")),
-            // A parser may close the call, in punctuation that the model has not written.
+            Self::Escaped(stop, escaped) => {
+                let in_call =
+                    found(escaped).filter(|_| is_last && matches!(part, Part::Arguments(_)));
+                return in_call
+                    .or_else(|| Self::Text(stop.clone()).place_in(text, new, part, is_last));
+            }
             Self::Text(stop) if matches!(part, Part::Arguments(_)) => {
-                let is_models = stop.contains(char::is_alphanumeric);
+                let is_models = stop.contains(|it: char| {
+                    !PUNCTUATION.contains(it) && it != '\\' && !it.is_whitespace()
+                });
                 return found(stop).filter(|it| is_models || it.end == text.len());
             }
             Self::Text(stop) if !is_last => text.strip_suffix(stop).map(str::len),
@@ -230,6 +357,24 @@ mod tests {
         ] {
             assert_eq!(trimmed(&Ending::Text(stop.into()), pieces), left, "{stop}");
         }
+    }
+
+    #[test]
+    fn a_stop_string_is_taken_out_of_a_call_that_a_parser_has_closed() {
+        let escaped = Ending::Escaped("\n\n".into(), r"\n\n".into());
+        assert_eq!(trimmed(&escaped, &[r#"a{"a": "b\n"#, r#"a\n"}"#]), [r#"{"a": "b"#, r#""}"#]);
+        assert_eq!(trimmed(&escaped, &[r#"a{"a": "\n\n"}"#, "c\n\n"]), [r#"{"a": "\n\n"}"#, ""]);
+        assert_eq!(trimmed(&Ending::Text("```".into()), &[r#"a{"a": "```"}"#]), [r#"{"a": ""}"#]);
+    }
+
+    #[test]
+    fn an_answer_that_always_ends_in_an_opening_is_held_only_so_long() {
+        let mut answer = Answer::default();
+        let released = (0..1000).map(|_| {
+            answer.held.push_back(Held { data: Bytes::new(), said: 1, is_open: true });
+            answer.take_settled(1).len()
+        });
+        assert!((1000 - MOST_HELD - 1..1000).contains(&released.sum()));
     }
 
     #[test]
