@@ -17,6 +17,7 @@ mod sampling;
 mod tasks;
 mod tokenising;
 mod usage;
+mod wholes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -116,12 +117,23 @@ impl Engine {
         body: Bytes,
     ) -> anyhow::Result<Response<Reply>> {
         let client = if method == Method::GET { &self.reader } else { &self.client };
-        self.send_by(client, method, path, headers, body).await
+        self.send_by((client, &|| true), method, path, headers, body).await
+    }
+
+    /// The same, unless the request `is_wanted` no longer when there is a connection for it.
+    pub async fn post_if(
+        &self,
+        is_wanted: &(dyn Fn() -> bool + Sync),
+        path: &str,
+        headers: &[(String, String)],
+        body: Bytes,
+    ) -> anyhow::Result<Response<Reply>> {
+        self.send_by((&self.client, is_wanted), Method::POST, path, headers, body).await
     }
 
     async fn send_by(
         &self,
-        client: &Client,
+        (client, is_wanted): (&Client, &(dyn Fn() -> bool + Sync)),
         method: Method,
         path: &str,
         headers: &[(String, String)],
@@ -137,11 +149,13 @@ impl Engine {
         if let Some(rank) = self.rank.or(self.has_ranks.load(Relaxed).then_some(0)) {
             request.headers_mut().insert("x-data-parallel-rank", rank.into());
         }
-        let Some(key) = self.key.lock().clone() else { return Ok(client.send(request).await?) };
+        let Some(key) = self.key.lock().clone() else {
+            return Ok(client.send_if(is_wanted, request).await?);
+        };
         let send_with = |key: &Key| {
             let mut request = request.clone();
             request.headers_mut().insert(AUTHORIZATION, key.header.clone());
-            client.send(request)
+            client.send_if(is_wanted, request)
         };
         let is_barred = |it: &Response<Reply>| matches!(it.status().as_u16(), 401 | 403);
         let mut response = send_with(&key).await?;
@@ -241,6 +255,14 @@ impl Engine {
         Ok(settings)
     }
 
+    /// Whether vLLM says that it is of this release or a later one.
+    pub async fn is_at_least(&self, release: [u32; 2]) -> anyhow::Result<bool> {
+        let page = self.ask(Method::GET, "/version", Bytes::new()).await?;
+        let page: Value = serde_json::from_slice(&page).unwrap_or_default();
+        let numbers = page["version"].as_str().unwrap_or_default().split('.');
+        Ok(numbers.map_while(|it| it.parse::<u32>().ok()).ge(release))
+    }
+
     /// Each rank's load. There is none if the engine does not report it.
     pub async fn gauges(&self, kind: EngineKind) -> anyhow::Result<BTreeMap<u16, Gauges>> {
         let (path, parse): (_, fn(&[u8], bool) -> _) = match kind.is_sglang() {
@@ -311,8 +333,11 @@ impl Engine {
             task => least_request(task, body.model, body.cache_salt, body.prompt),
         };
         let path = self.task.path();
-        let response = self.send_by(client, Method::POST, path, &[], body).await?;
+        let response = self.send_by((client, &|| true), Method::POST, path, &[], body).await?;
         let reply = self.successful(path, response).await?;
+        if self.task == Task::Generate {
+            self.note_whole(&reply);
+        }
         Ok(Usage::find(&reply).and_then(|usage| usage.counts.cached.or(usage.detailed_hit())))
     }
 }

@@ -17,6 +17,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use super::fold::can_fold;
 use super::replies::error_body;
 use super::scrub::{Place, may_have_media_ids, passes, without_media_ids};
+use super::stops::StopTokens;
 use super::{CallWatch, Evidence, RunningCounts, Stops, Truncation};
 
 /// Fields that would make a notice more than one unstreamed token.
@@ -73,6 +74,8 @@ pub struct Outgoing {
     pub answers: u32,
     /// It has several prompts, and asks for none to be cut.
     pub is_whole_batch: bool,
+    /// It limits the model's thinking.
+    pub has_budget: bool,
     /// The bridge is to pass on only so many of a ranking's results.
     pub best: Option<NonZeroUsize>,
     /// The most tokens of its prompt that vLLM is to keep. A negative number leaves that to vLLM.
@@ -170,7 +173,10 @@ fn is_on(fields: &Object, name: &str) -> bool {
 fn take_over_stops(fields: &mut Object) -> serde_json::Result<Option<Stops>> {
     const KEEP: &str = "include_stop_str_in_output";
     let hides_ids = !is_on(fields, "return_token_ids");
-    let stops = Stops::new(&stop_strings(fields), hides_ids).filter(|_| !is_on(fields, KEEP));
+    let given = field(fields, "stop_token_ids").unwrap_or_default();
+    let tokens = StopTokens { given, has_models_own: !is_on(fields, "ignore_eos") };
+    let stops =
+        Stops::new(stop_strings(fields), tokens, hides_ids).filter(|_| !is_on(fields, KEEP));
     if stops.is_some() {
         set(fields, KEEP, &true)?;
         set(fields, "return_token_ids", &true)?;
@@ -183,6 +189,12 @@ impl Outgoing {
     pub fn new(body: &[u8], changes: Changes) -> anyhow::Result<Self> {
         let Changes { salt, model, transfer_params, is_notice, cuts_prompts_at, .. } = changes;
         let mut given = allowed_fields(body)?;
+        let format = field::<String>(&given, "encoding_format");
+        anyhow::ensure!(
+            changes.task != Task::Embed || format.is_none_or(|it| it != "bytes"),
+            "`encoding_format` cannot be `bytes`, since its header `metadata` is not relayed; ask \
+             for `base64` or `bytes_only`"
+        );
         let is_task = changes.task != Task::Generate;
         let place = if is_task { Place::Input } else { Place::Message };
         for (name, value) in &mut given {
@@ -272,6 +284,7 @@ impl Outgoing {
             wants_usage,
             answers,
             is_whole_batch: prompts > 1 && kept_tokens.is_none(),
+            has_budget: given.get("thinking_token_budget").is_some_and(|it| it.get() != "null"),
             best,
             kept_tokens,
             truncation,

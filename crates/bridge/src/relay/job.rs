@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use hyper::{Method, Response, StatusCode};
+use hyper::{Response, StatusCode};
 use memchr::memmem;
 use quillpath_caller::{InUse, Reply};
 use quillpath_core::catalog::Barred;
 use quillpath_core::offer::EngineKind;
 use quillpath_core::task::Task;
 use quillpath_core::wire::{PROGRESS_INTERVAL, Relay, Update};
-use quillpath_engine::{SaltCheck, Turn};
+use quillpath_engine::Turn;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -39,6 +39,11 @@ const TOKENS_WAIT: Duration = Duration::from_millis(500);
 const WHOLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How vLLM refuses a template's variables if it uses Mistral's own tokeniser.
 const NO_VARIABLES: &[u8] = b"chat_template is not supported for Mistral";
+/// An earlier vLLM can leave a finished request's budget to the one that takes its row in the batch.
+const SAFE_BUDGETS_SINCE: [u32; 2] = [0, 34];
+const UNSAFE_BUDGET: &str = "`thinking.budget_tokens` and `thinking_token_budget` need an engine \
+    whose /version is vLLM 0.34 or later, since an earlier one applies them to other requests too; \
+    ask for `adaptive` thinking, which only `max_tokens` limits";
 
 /// vLLM may know a request by this header alone, and any client can choose any value.
 fn with_own_id((name, mut value): (String, String)) -> (String, String) {
@@ -87,12 +92,11 @@ impl RelayJob {
     /// Returns the job's last update.
     async fn serve(&self, inbox: Inbox) -> anyhow::Result<Update> {
         let Relay { path, headers, body, adapter, alias, is_notice, .. } = &*self.relay;
-        let waits = self.facts().isolation.check() == SaltCheck::Pending;
         let only_counts = [Relay::TOKENS_PATH, Relay::COUNT_PATH].contains(&&**path);
         if let Err(barred) = self.admit().await {
             return Ok(match barred {
                 // Its router could not know these, and may have another engine.
-                _ if waits => self.hand_back(),
+                _ if self.has_awaited_trial() => self.hand_back(),
                 Barred::Salt | Barred::Version => self.reject(403, &barred.to_string()),
                 Barred::Unrecorded(_) => refer(503, &barred.to_string()),
                 _ => refer(403, &barred.to_string()),
@@ -141,6 +145,13 @@ impl RelayJob {
             Err(error) => return Ok(self.reject(400, &format!("the body is not valid: {error:#}"))),
         };
         request.body = bulk.put_back(request.body);
+        if request.has_budget && is_vllm && !only_counts {
+            match Box::pin(self.engine.is_at_least(SAFE_BUDGETS_SINCE)).await {
+                Ok(true) => {}
+                Ok(false) => return Ok(refer(400, UNSAFE_BUDGET)),
+                Err(_) => return Ok(self.hand_back()),
+            }
+        }
         if let Some(refusal) = self.check_template(&mut request.body).await? {
             return Ok(refusal);
         } else if only_counts {
@@ -219,7 +230,7 @@ impl RelayJob {
         headers: &[(String, String)],
         body: Bytes,
     ) -> anyhow::Result<ControlFlow<Update, Response<Reply>>> {
-        let send = |body| self.engine.send(Method::POST, &self.relay.path, headers, body);
+        let send = |body| self.send_request(headers, body);
         let is_vllm = self.facts().listing.kind == EngineKind::Vllm;
         let converted = (is_vllm && self.relay.is_converted).then(|| body.clone());
         let response = send(body).await?;
