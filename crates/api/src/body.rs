@@ -18,6 +18,9 @@ use quillpath_node::http::{BUFFER_BYTES, Claimed};
 
 pub const EVENT_STREAM: &str = "text/event-stream";
 const JSON: &str = "application/json";
+/// So much of a response's end waits until its request has been recorded. No client has all that it needs
+/// before that, and a socket that has taken the rest takes this in one write.
+pub const END_BYTES: usize = 4096;
 
 pub type Reply = UnsyncBoxBody<Bytes, Infallible>;
 
@@ -25,7 +28,7 @@ pub fn json(body: impl Into<Bytes>) -> Response<Reply> {
     typed(Full::new(body.into()).boxed_unsync(), JSON)
 }
 
-/// A response that may be long. `ending` is run once the client is ready for its last slice.
+/// A response that may be long. `ending` is run once the server has taken all but its [`END_BYTES`].
 pub fn long_json(
     body: impl Into<Bytes>,
     ending: impl Future<Output = ()> + Send + 'static,
@@ -58,8 +61,8 @@ fn typed(body: Reply, content_type: &'static str) -> Response<Reply> {
 
 /// The server asks for the next slice only when its buffer has room, so the request's memory stays
 /// counted for as long as it is in use. A mere slice would keep the whole alive after that.
-fn copy_slice(rest: &mut Bytes) -> Frame<Bytes> {
-    let slice = Bytes::copy_from_slice(&rest[..rest.len().min(BUFFER_BYTES)]);
+fn copy_slice(rest: &mut Bytes, kept: usize) -> Frame<Bytes> {
+    let slice = Bytes::copy_from_slice(&rest[..BUFFER_BYTES.min(rest.len() - kept)]);
     *rest = rest.slice(slice.len()..);
     Frame::data(slice)
 }
@@ -76,10 +79,13 @@ impl<T: Future<Output = ()> + Unpin> Body for Whole<T> {
     type Error = Infallible;
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
-        if self.rest.len() <= BUFFER_BYTES && !self.ending.is_terminated() {
+        if self.rest.len() > END_BYTES {
+            return Poll::Ready(Some(Ok(copy_slice(&mut self.rest, END_BYTES))));
+        }
+        if !self.ending.is_terminated() {
             ready!(self.ending.poll_unpin(cx));
         }
-        Poll::Ready((!self.rest.is_empty()).then(|| Ok(copy_slice(&mut self.rest))))
+        Poll::Ready((!self.rest.is_empty()).then(|| Ok(copy_slice(&mut self.rest, 0))))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -113,6 +119,6 @@ impl<S: Stream<Item = Bytes>> Body for Events<S> {
                 next => return Poll::Ready(next.map(|it| Ok(Frame::data(it)))),
             }
         }
-        Poll::Ready(Some(Ok(copy_slice(this.rest))))
+        Poll::Ready(Some(Ok(copy_slice(this.rest, 0))))
     }
 }

@@ -19,7 +19,7 @@ use quillpath_node::http::{BUFFER_BYTES, Outlet};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::body::{Reply, event_stream};
+use crate::body::{END_BYTES, Reply, event_stream};
 use crate::error::ApiError;
 use crate::format::Sink;
 use crate::metering::tally::Tally;
@@ -137,7 +137,10 @@ impl<S: Source> Flow<S> {
 
     async fn end(&mut self) {
         match &self.step {
-            Ok(Step::End(outcome)) => self.tally.record(*outcome).await,
+            Ok(Step::End(outcome)) => {
+                self.tally.written().await;
+                self.tally.record(*outcome).await;
+            }
             Ok(_) => unreachable!("it has not ended"),
             Err(error) => {
                 self.source.fail(error);
@@ -172,6 +175,11 @@ fn events<S: Source>(
             flow.take(piece);
         }
         answer.take();
+        if flow.tally.outlet.is_some() && flow.source.out().len() > END_BYTES {
+            let mut last = flow.source.out().take();
+            flow.source.out().put_bytes(&last.split_off(last.len() - END_BYTES));
+            yield last;
+        }
         Box::pin(flow.end()).await;
         yield flow.source.out().take();
     }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
 use quillpath_core::Time;
@@ -56,5 +57,10 @@ impl Direct for Entrance {
         bytes.clone_into(&mut passed.bytes);
         (passed.tokens, passed.at) = (visit.output_tokens.load(Relaxed), clock::now());
         true
+    }
+
+    /// The journey stands between, and takes each piece whole.
+    fn poll_written(&self, _: u32, _: &Waker) -> Poll<()> {
+        Poll::Ready(())
     }
 }

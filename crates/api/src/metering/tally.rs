@@ -23,13 +23,14 @@ use super::meter::Meter;
 use super::prompt::PromptCount;
 use super::streamed::{StreamedText, has_token};
 use crate::admission::account::Reservation;
-use crate::body::long_json;
+use crate::body::{END_BYTES, long_json};
 use crate::error::{ApiError, Dialect};
 use crate::head::{Pass, RequestHead};
 use crate::service::Service;
 use crate::{Answer, Dispatched, Observer, Outcome, Reply, Request, Served, Start};
 use quillpath_directory::quota::Permit;
 use quillpath_node::clock;
+use quillpath_node::http::Outlet;
 
 /// How long an answer's end waits for the last count of a worker that the request has left.
 const REPORT_TIME: Duration = Duration::from_millis(100);
@@ -43,6 +44,8 @@ pub struct Tally {
     dialect: Dialect,
     tenant: Option<Tenant>,
     pass: Pass,
+    /// Only the router that has its client's connection sees what has been written.
+    pub outlet: Option<Outlet>,
     /// Another router has counted it as a request.
     was_admitted: bool,
     job: Option<Dispatched>,
@@ -91,6 +94,7 @@ impl Tally {
             dialect: head.dialect,
             tenant: head.tenant().ok().cloned(),
             pass: head.pass(&service.api.tenants),
+            outlet: head.outlet.clone().filter(|_| head.visit.is_none()),
             was_admitted: head.was_admitted(),
             job: None,
             began: None,
@@ -275,8 +279,24 @@ impl Tally {
 
     /// Like [`Self::record`], for a request that stays open until its client takes the end of `body`.
     pub async fn answer(mut self, outcome: Outcome, body: impl Into<Bytes>) -> Response<Reply> {
-        self.write_line(outcome).await;
-        long_json(body, async move { self.make_room().await })
+        let body: Bytes = body.into();
+        // All of a short one is its end, and so leaves in one write with its head.
+        if body.len() <= END_BYTES || outcome != Outcome::Answered || self.outlet.is_none() {
+            self.write_line(outcome).await;
+            return long_json(body, async move { self.make_room().await });
+        }
+        long_json(body, async move {
+            self.written().await;
+            self.record(outcome).await;
+        })
+    }
+
+    /// Waits until all of the response so far is in its client's socket. A client that does not take it
+    /// has not been answered.
+    pub async fn written(&self) {
+        if let Some(outlet) = &self.outlet {
+            outlet.written().await;
+        }
     }
 
     /// So that a client which has had its answer is not refused because of it.

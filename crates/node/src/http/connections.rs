@@ -50,6 +50,7 @@ struct State {
     /// Whose request it carried last.
     tenant: Option<Tenant>,
     claims: usize,
+    deliveries: usize,
     /// Its part of the limit on claimed connections.
     seat: Option<Room>,
     used_at: Instant,
@@ -75,7 +76,14 @@ enum NextRequest {
 
 impl State {
     fn is_idle(&self) -> bool {
-        self.claims == 0 && !matches!(self.next, NextRequest::Waits(..))
+        self.claims + self.deliveries == 0 && !matches!(self.next, NextRequest::Waits(..))
+    }
+
+    /// A claim or a delivery has ended.
+    fn note_served(&mut self) {
+        self.seat.take_if(|_| self.claims + self.deliveries == 0);
+        self.used_at = Instant::now();
+        self.served_at = Some(self.used_at);
     }
 }
 
@@ -86,6 +94,9 @@ tokio::task_local! {
 
 /// Keeps a connection open until it is dropped.
 pub struct ConnectionClaim(Arc<Connection>);
+
+/// The same for a response, whose claim ends before its last bytes have been written.
+pub(super) struct Delivery(Arc<Connection>);
 
 impl Connections {
     pub fn new(limit: usize) -> Arc<Self> {
@@ -157,6 +168,7 @@ impl Connection {
         let state = State {
             tenant: None,
             claims: 0,
+            deliveries: 0,
             seat: None,
             used_at: Instant::now(),
             served_at: None,
@@ -196,6 +208,12 @@ impl Connection {
         state.claims += 1;
         state.tenant = Some(tenant.clone());
         ConnectionClaim(self.clone())
+    }
+
+    /// For a response that [holds a claim](super::Claimed), whose seat it keeps.
+    pub(super) fn deliver(self: &Arc<Self>) -> Delivery {
+        self.state.lock().deliveries += 1;
+        Delivery(self.clone())
     }
 
     /// Says whether the latest request's body is to be read even if its client has gone.
@@ -327,10 +345,17 @@ impl Drop for ConnectionClaim {
         let mut state = self.0.state.lock();
         state.claims -= 1;
         if state.claims == 0 {
-            (state.seat, state.next) = (None, NextRequest::NeedsTurn);
+            state.next = NextRequest::NeedsTurn;
         }
-        state.used_at = Instant::now();
-        state.served_at = Some(state.used_at);
+        state.note_served();
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.deliveries -= 1;
+        state.note_served();
     }
 }
 

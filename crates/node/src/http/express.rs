@@ -16,6 +16,7 @@ use hyper::header::CONTENT_LENGTH;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::connections::Delivery;
 use super::{BUFFER_BYTES, Direct, Outlet};
 
 thread_local! {
@@ -36,6 +37,12 @@ struct Line<S> {
     /// The rest of a chunk. It leaves before anything of hyper's.
     unwritten: Bytes,
     task: Waker,
+    /// Whether the body has given or sent anything since the last flush.
+    has_news: bool,
+    /// A body that waits for the next.
+    awaiting: Option<Waker>,
+    /// That of a body which has ended, until the next.
+    delivery: Option<Delivery>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,9 +62,17 @@ impl<S> Clone for Express<S> {
 
 impl<S: AsyncWrite + Unpin + Send + 'static> Express<S> {
     pub fn new(socket: S) -> Self {
-        let (is_barred, exchange, unwritten) = Default::default();
-        let (socket, task) = (Some(socket), Waker::noop().clone());
-        let line = Line { stage: Stage::Closed, is_barred, exchange, socket, unwritten, task };
+        let line = Line {
+            stage: Stage::Closed,
+            is_barred: false,
+            exchange: 0,
+            socket: Some(socket),
+            unwritten: Bytes::new(),
+            task: Waker::noop().clone(),
+            has_news: false,
+            awaiting: None,
+            delivery: None,
+        };
         Self(Arc::new(line.into()))
     }
 
@@ -73,15 +88,24 @@ impl<S: AsyncWrite + Unpin + Send + 'static> Express<S> {
         self.0.lock().is_barred = true;
     }
 
-    /// The outlet opens only for a body that goes in chunks.
-    pub fn watch<B: Body>(self, response: Response<B>, has_chunks: bool) -> Response<Noted<B, S>> {
+    /// The outlet opens only for a body that goes in chunks. The `delivery` lasts until its last byte
+    /// has been written.
+    pub fn watch<B: Body>(
+        self,
+        response: Response<B>,
+        has_chunks: bool,
+        delivery: Option<Delivery>,
+    ) -> Response<Noted<B, S>> {
         let has_length = response.body().size_hint().exact().is_some()
             || response.headers().contains_key(CONTENT_LENGTH);
-        response.map(|body| Noted { body, express: (has_chunks && !has_length).then_some(self) })
+        let may_open = has_chunks && !has_length;
+        response.map(|body| Noted { body, express: self, may_open, delivery })
     }
 
     pub fn into_socket(self) -> S {
-        self.0.lock().socket.take().expect("it is taken once")
+        let line = &mut *self.0.lock();
+        line.delivery = None;
+        line.socket.take().expect("it is taken once")
     }
 }
 
@@ -135,17 +159,25 @@ impl<S: AsyncWrite + Unpin + Send> Direct for Mutex<Line<S>> {
             line.send(chunk)
         });
         if !has_left {
-            line.stage = Stage::Flushing;
+            (line.stage, line.has_news) = (Stage::Flushing, true);
             line.task.wake_by_ref();
         }
         true
+    }
+
+    fn poll_written(&self, _: u32, waker: &Waker) -> Poll<()> {
+        let line = &mut *self.lock();
+        line.awaiting = line.has_news.then(|| waker.clone());
+        if line.has_news { Poll::Pending } else { Poll::Ready(()) }
     }
 }
 
 /// A body that opens its outlet while it waits.
 pub(super) struct Noted<B, S> {
     body: B,
-    express: Option<Express<S>>,
+    express: Express<S>,
+    may_open: bool,
+    delivery: Option<Delivery>,
 }
 
 impl<B: Body + Unpin, S> Body for Noted<B, S> {
@@ -156,13 +188,13 @@ impl<B: Body + Unpin, S> Body for Noted<B, S> {
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
-        let Self { body, express } = self.get_mut();
-        let Some(Express(line)) = express else { return Pin::new(body).poll_frame(cx) };
+        let Self { body, express: Express(line), may_open, .. } = self.get_mut();
         // The lock is not kept, since a thread that sends holds the body's own.
         let before = std::mem::replace(&mut line.lock().stage, Stage::Closed);
         let polled = Pin::new(body).poll_frame(cx);
-        if polled.is_pending() {
-            let line = &mut *line.lock();
+        let line = &mut *line.lock();
+        line.has_news |= polled.is_ready();
+        if polled.is_pending() && *may_open {
             // hyper may ask once more after it has flushed.
             line.stage = if before == Stage::Open { before } else { Stage::Flushing };
             line.task.clone_from(cx.waker());
@@ -181,7 +213,9 @@ impl<B: Body + Unpin, S> Body for Noted<B, S> {
 
 impl<B, S> Drop for Noted<B, S> {
     fn drop(&mut self) {
-        self.express.iter().for_each(|it| it.0.lock().stage = Stage::Closed);
+        let line = &mut *self.express.0.lock();
+        line.stage = Stage::Closed;
+        line.delivery = self.delivery.take().or(line.delivery.take());
     }
 }
 
@@ -223,6 +257,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Express<S> {
         if line.stage == Stage::Flushing {
             line.stage = Stage::Open;
         }
+        (line.has_news, line.delivery) = (false, None);
+        line.awaiting.take().into_iter().for_each(Waker::wake);
         Poll::Ready(Ok(()))
     }
 
@@ -286,7 +322,7 @@ mod tests {
             });
             let frames = stream::poll_fn(move |cx| receiver.poll_recv(cx));
             let body = StreamBody::new(frames.map(|it| Ok::<_, Infallible>(Frame::data(it))));
-            Ok::<_, Infallible>(express.clone().watch(Response::new(body), true))
+            Ok::<_, Infallible>(express.clone().watch(Response::new(body), true, None))
         });
         let socket = TokioIo::new(express.clone());
         server::conn::http1::Builder::new().serve_connection(socket, service).await.unwrap();

@@ -36,7 +36,7 @@ use socket2::SockRef;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -78,6 +78,8 @@ const LAST_INPUT_TIME: Duration = Duration::from_secs(1);
 /// How long an HTTP/2 connection is idle before it is told to close in a drain, and how long
 /// requests that cross that notice are then waited for.
 const CLOSING_TIME: Duration = Duration::from_millis(500);
+/// The pause between looks at a socket that still has the end of an answer to send.
+const UNSENT_PAUSE: Duration = Duration::from_millis(100);
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 
@@ -294,6 +296,7 @@ impl<H: Handler> Server<H> {
                 request.extensions_mut().insert(express.next_outlet());
                 let response = self.handler.clone().handle(request, connection.clone());
                 let (connections, express) = (self.connections.clone(), express.clone());
+                let connection = connection.clone();
                 response.map(move |mut response| {
                     // A flood's connections are never idle, so they would keep all newcomers waiting.
                     if response.status() == StatusCode::TOO_MANY_REQUESTS && connections.are_full()
@@ -308,9 +311,10 @@ impl<H: Handler> Server<H> {
                     {
                         ending.reset_on_close(true);
                     }
-                    Ok::<_, Infallible>(
-                        express.watch(exchange.respond(response, has_chunks), has_chunks),
-                    )
+                    let delivery =
+                        response.extensions().get::<Claimed>().map(|_| connection.deliver());
+                    let response = exchange.respond(response, has_chunks);
+                    Ok::<_, Infallible>(express.watch(response, has_chunks, delivery))
                 })
             });
             let may_linger = {
@@ -384,7 +388,8 @@ impl<H: Handler> Server<H> {
         connection: &Arc<Connection>,
     ) -> bool {
         connection.note_shared();
-        let shared = &two::Shared::new(self.places.clone(), self.limits.write_time);
+        let shared =
+            &two::Shared::new(connection.clone(), self.places.clone(), self.limits.write_time);
         let peer = Peer::default();
         let mut protocol = two::Protocol::new(&mut *socket, shared.clone(), |mut request| {
             connection.touch();
@@ -417,6 +422,7 @@ impl<H: Handler> Server<H> {
             biased;
             may = self.drive(step, unwanted, settled(connection, shared), connection) => return may,
             () = may_be_dismissed => {}
+            never = see_off(ending, shared, self.limits.write_time) => match never {},
             // Last, so that it runs only when all that was read has been handed on.
             never = unread::watch(ending, shared, connection) => match never {},
         }
@@ -465,6 +471,20 @@ async fn either(one: impl Future<Output = ()>, other: impl Future<Output = ()>) 
     tokio::select! {
         () = one => {}
         () = other => {}
+    }
+}
+
+/// Keeps an HTTP/2 connection from being idle while the kernel has yet to send the end of an answer. Its
+/// client writes as it reads, which would reset a closed connection and lose that end.
+async fn see_off(ending: &Ending, shared: &two::Shared, write_time: Duration) -> Infallible {
+    loop {
+        // Only running the connection writes, which the same task has just done.
+        let written = || shared.take_written_delivery().map_or(Poll::Pending, Poll::Ready);
+        let _delivery = poll_fn(|_| written()).await;
+        let given_up = Instant::now() + write_time;
+        while unread::has_unsent(ending.tcp()) && Instant::now() < given_up {
+            sleep(UNSENT_PAUSE).await;
+        }
     }
 }
 

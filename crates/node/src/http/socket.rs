@@ -82,7 +82,7 @@ pub(super) struct Socket {
 
 /// Waits out a client's time to read, the last part afresh. A router that wakes from a pause has
 /// yet to learn that the client made room meanwhile.
-pub(super) async fn wait_out(since: Instant, write_time: Duration) {
+async fn wait_out(since: Instant, write_time: Duration) {
     let last_part = write_time / 16;
     sleep_until(since + write_time - last_part).await;
     sleep(last_part).await;

@@ -1,4 +1,4 @@
-//! How long a client's bytes have lain in its socket, which only the kernel can say.
+//! What lies in a client's socket and for how long, which only the kernel can say.
 
 use std::convert::Infallible;
 use std::os::fd::AsRawFd;
@@ -46,8 +46,16 @@ pub(super) fn age(tcp: &TcpStream) -> Duration {
     time(tcp, |info| info.tcpi_last_data_sent)
 }
 
-#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
+pub(super) fn has_unsent(tcp: &TcpStream) -> bool {
+    info(tcp).is_some_and(|it| it.tcpi_notsent_bytes > 0)
+}
+
 fn time(tcp: &TcpStream, millis: fn(&libc::tcp_info) -> u32) -> Duration {
+    info(tcp).map_or(Duration::MAX, |it| Duration::from_millis(millis(&it).into()))
+}
+
+#[expect(unsafe_code, reason = "TCP_INFO has no safe interface")]
+fn info(tcp: &TcpStream) -> Option<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes to it.
     let (status, info) = unsafe {
@@ -55,5 +63,5 @@ fn time(tcp: &TcpStream, millis: fn(&libc::tcp_info) -> u32) -> Duration {
         let (socket, place) = (tcp.as_raw_fd(), (&raw mut info).cast());
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length), info)
     };
-    if status == 0 { Duration::from_millis(millis(&info).into()) } else { Duration::MAX }
+    (status == 0).then_some(info)
 }

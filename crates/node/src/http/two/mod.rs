@@ -8,6 +8,7 @@
 mod frames;
 mod heads;
 mod output;
+mod patience;
 mod places;
 mod session;
 mod stream;
@@ -21,7 +22,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,7 +38,8 @@ pub use self::places::{Claimed, Places};
 use self::session::{Opened, STREAMS, Session};
 use self::stream::Responder;
 pub use self::stream::Upload;
-use super::{Direct, Inbound, Outlet};
+use super::connections::Delivery;
+use super::{Connection, Direct, Inbound, Outlet};
 use crate::cores::{self, Seat};
 use crate::lateness;
 
@@ -59,8 +61,11 @@ pub struct Shared {
     session: Mutex<Session>,
     /// That of the connection's task.
     seat: Option<Seat<'static>>,
+    connection: Arc<Connection>,
     places: Arc<Places>,
     write_time: Duration,
+    /// The bytes in frames of data that the client has taken.
+    carried: AtomicUsize,
     /// A stream's task outlasts a reset until it next runs.
     tasks: AtomicUsize,
     /// The responses under way that are not [`Claimed`].
@@ -73,12 +78,18 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(places: Arc<Places>, write_time: Duration) -> Arc<Self> {
+    pub fn new(
+        connection: Arc<Connection>,
+        places: Arc<Places>,
+        write_time: Duration,
+    ) -> Arc<Self> {
         Arc::new(Self {
             session: Session::new().into(),
             seat: cores::seat(),
+            connection,
             places,
             write_time,
+            carried: 0.into(),
             tasks: 0.into(),
             unclaimed: 0.into(),
             is_unwanted: false.into(),
@@ -104,6 +115,11 @@ impl Shared {
     pub fn owes_client(&self) -> bool {
         let session = self.session.lock();
         !self.is_flushed.load(Relaxed) || session.output.len() > 0 || session.owes_reply()
+    }
+
+    /// That of the response which ended last, once it has all been written.
+    pub(super) fn take_written_delivery(&self) -> Option<Delivery> {
+        self.session.lock().output.take_written_delivery()
     }
 
     pub fn newest_stream(&self) -> u32 {
@@ -132,6 +148,10 @@ impl Direct for Shared {
         }
         is_sent
     }
+
+    fn poll_written(&self, stream: u32, waker: &Waker) -> Poll<()> {
+        self.session.lock().poll_written(stream, waker)
+    }
 }
 
 /// Cancels its streams when it is dropped.
@@ -144,6 +164,8 @@ pub struct Protocol<S, H> {
     unread: Vec<u8>,
     writing: Vec<u8>,
     written: usize,
+    /// So many of those bytes are data, and have yet to count as [carried](Shared::carried).
+    unwritten_data: usize,
     busy_at: Option<Instant>,
     /// The client has broken the protocol, and is only told so.
     is_broken: bool,
@@ -157,9 +179,18 @@ where
     B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
 {
     pub fn new(socket: S, shared: Arc<Shared>, handle: H) -> Self {
-        let (unread, writing, written, busy_at, is_broken) = Default::default();
-        let reader = Reader::new();
-        Self { socket, handle, shared, reader, unread, writing, written, busy_at, is_broken }
+        Self {
+            socket,
+            handle,
+            shared,
+            reader: Reader::new(),
+            unread: Vec::new(),
+            writing: Vec::new(),
+            written: 0,
+            unwritten_data: 0,
+            busy_at: None,
+            is_broken: false,
+        }
     }
 
     /// Tells the client to send no more requests.
@@ -268,13 +299,19 @@ where
                     Pin::new(&mut self.socket).poll_write(cx, &self.writing[self.written..])
                 )? {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    bytes => self.written += bytes,
+                    bytes => {
+                        let data = bytes.min(self.unwritten_data);
+                        self.shared.carried.fetch_add(data, Relaxed);
+                        self.unwritten_data -= data;
+                        self.written += bytes;
+                    }
                 }
             }
             ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
             let has_written = std::mem::take(&mut self.written) > 0;
             self.writing.clear();
             let session = &mut *self.shared.session.lock();
+            session.output.note_written();
             if session.output.len() == 0 {
                 if session.shrink_if_idle() {
                     self.writing = Vec::new();
@@ -292,7 +329,7 @@ where
                 return Poll::Pending;
             }
             self.shared.is_flushed.store(false, Relaxed);
-            session.output.swap(&mut self.writing);
+            self.unwritten_data = session.output.swap(&mut self.writing);
             session.unblock();
         }
     }

@@ -1,6 +1,6 @@
 //! The frames that a connection has yet to write.
 
-use std::task::Waker;
+use std::task::{Poll, Waker};
 
 use h2::Reason;
 
@@ -9,6 +9,7 @@ use super::frames::{
     LONGEST_WRITTEN_BYTES, RST_STREAM, WINDOW_UPDATE,
 };
 use crate::http::BUFFER_BYTES;
+use crate::http::connections::Delivery;
 
 #[derive(Default)]
 pub struct Output {
@@ -17,6 +18,13 @@ pub struct Output {
     unlimited: usize,
     /// The connection's task, while it has nothing to write.
     pub writer: Option<Waker>,
+    /// The bytes that the connection's task has taken, and those that it has written, in all.
+    taken: u64,
+    written: u64,
+    /// The tasks that wait for the write under way.
+    awaiting: Vec<Waker>,
+    /// That of the response which ended last, with the place of its end.
+    delivery: Option<(u64, Delivery)>,
 }
 
 impl Output {
@@ -29,10 +37,45 @@ impl Output {
         self.unlimited > BUFFER_BYTES
     }
 
-    /// Exchanges its bytes for an empty buffer.
-    pub fn swap(&mut self, empty: &mut Vec<u8>) {
+    /// Exchanges its bytes for an empty buffer, and says how many of them are frames of data.
+    pub fn swap(&mut self, empty: &mut Vec<u8>) -> usize {
+        self.taken = self.end();
         std::mem::swap(&mut self.bytes, empty);
-        self.unlimited = 0;
+        empty.len() - std::mem::take(&mut self.unlimited)
+    }
+
+    /// The count of all bytes that it has ever had.
+    pub fn end(&self) -> u64 {
+        self.taken + self.bytes.len() as u64
+    }
+
+    pub fn has_written(&self, place: u64) -> bool {
+        place <= self.written
+    }
+
+    pub fn poll_written(&mut self, place: u64, waker: &Waker) -> Poll<()> {
+        if self.has_written(place) {
+            return Poll::Ready(());
+        }
+        if !self.awaiting.iter().any(|it| it.will_wake(waker)) {
+            self.awaiting.push(waker.clone());
+        }
+        Poll::Pending
+    }
+
+    pub fn keep_until_written(&mut self, delivery: Delivery) {
+        self.delivery = Some((self.end(), delivery));
+    }
+
+    pub fn take_written_delivery(&mut self) -> Option<Delivery> {
+        self.delivery.take_if(|(end, _)| *end <= self.written).map(|(_, delivery)| delivery)
+    }
+
+    /// All that was [taken](Self::swap) has been written.
+    pub fn note_written(&mut self) {
+        if std::mem::replace(&mut self.written, self.taken) < self.taken {
+            self.awaiting.drain(..).for_each(Waker::wake);
+        }
     }
 
     /// Has the connection's task run.

@@ -14,12 +14,14 @@ use super::frames::{ACK, Event, GOAWAY, LONGEST_READ_BYTES, PING, Piece, SETTING
 use super::heads;
 use super::output::Output;
 use super::uploads::{Uploads, WINDOW_BYTES};
+use crate::http::connections::Delivery;
 use crate::http::inbound::CutShort;
 use crate::http::{BUFFER_BYTES, CLIENTS_STREAMS};
 
 /// Requests in flight on one connection.
 pub const STREAMS: usize = 256;
-/// The output has so much more room for each stream, so that a round of tokens fits in one write.
+/// The output has so much more room for each stream, so that a round of tokens fits in one write. No
+/// stream's turn is shorter.
 const ROUND_BYTES: usize = 1024;
 /// What a stream may send before its body is asked for, while the router is busy. All streams together
 /// then leave half of the connection's window to the bodies that are wanted.
@@ -49,6 +51,10 @@ pub struct Session {
     /// The streams that wait for a window, or for room in the output.
     blocked: Vec<u32>,
     sends: u64,
+    /// The count of those when the waiting streams were last woken, and what each stream may send until
+    /// they are woken again.
+    round_began: u64,
+    turn_bytes: usize,
     is_narrow: bool,
     /// The frames of settings that the client has yet to acknowledge.
     unheard: usize,
@@ -64,6 +70,7 @@ enum Farewell {
     Final(u32),
 }
 
+#[derive(Default)]
 struct Stream {
     task: Option<AbortHandle>,
     /// Until the request has ended.
@@ -73,6 +80,11 @@ struct Stream {
     blocked: Option<Waker>,
     /// The count of [`Session::sends`] at its last.
     sent_at: u64,
+    /// What it has sent in that round.
+    sent_in_round: usize,
+    /// The [place](Output::end) in the output after its last bytes.
+    sent_up_to: u64,
+    delivery: Option<Delivery>,
 }
 
 struct Arriving {
@@ -83,8 +95,9 @@ struct Arriving {
     is_declined: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 enum Reply {
+    #[default]
     Owed,
     Begun,
     /// Its task has sent all that the body gave, and waits for more.
@@ -110,6 +123,8 @@ impl Session {
             stream_window: FIRST_WINDOW,
             blocked: Vec::new(),
             sends: 0,
+            round_began: 0,
+            turn_bytes: usize::MAX,
             is_narrow: false,
             unheard: 0,
             farewell: Farewell::Unsaid,
@@ -287,11 +302,8 @@ impl Session {
                 is_declined: false,
             }
         });
-        let (window, reply) = (self.stream_window, Reply::Owed);
-        self.streams.insert(
-            stream,
-            Stream { task: None, arriving, reply, window, blocked: None, sent_at: 0 },
-        );
+        let opened = Stream { arriving, window: self.stream_window, ..Stream::default() };
+        self.streams.insert(stream, opened);
         (self.is_narrow && self.unheard > 0).then(|| self.let_come(stream));
         Ok(Some(Opened { stream, request, has_body }))
     }
@@ -339,12 +351,16 @@ impl Session {
         Ok(())
     }
 
-    /// Wakes the streams that wait, first those that have gone longest without sending.
+    /// Begins a round, in which the streams that wait for the connection share its room evenly. Those
+    /// that have gone longest without sending are woken first.
     pub fn unblock(&mut self) {
-        let streams = &mut self.streams;
-        self.blocked.sort_by_key(|it| streams.get(it).map(|it| it.sent_at));
-        let wakers = self.blocked.drain(..).filter_map(|it| streams.get_mut(&it)?.blocked.take());
-        wakers.for_each(Waker::wake);
+        let (room, streams) = (self.common_room(), &mut self.streams);
+        let has_window = |id: &mut u32| streams[&*id].window > 0;
+        let mut woken = Vec::from_iter(self.blocked.extract_if(.., has_window));
+        woken.sort_by_key(|it| streams[it].sent_at);
+        self.round_began = self.sends;
+        self.turn_bytes = room.checked_div(woken.len()).unwrap_or(usize::MAX).max(ROUND_BYTES);
+        woken.iter().filter_map(|it| streams.get_mut(it)?.blocked.take()).for_each(Waker::wake);
     }
 
     fn reset(&mut self, stream: u32, reason: Reason) {
@@ -421,9 +437,10 @@ impl Session {
             .is_some_and(|it| !it.is_declined)
     }
 
-    pub fn send_head(&mut self, id: u32, block: &[u8], is_last: bool) {
+    /// The `delivery` lasts until the response's last byte has been written.
+    pub fn send_head(&mut self, id: u32, block: &[u8], is_last: bool, delivery: Option<Delivery>) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        stream.reply = Reply::Begun;
+        (stream.reply, stream.delivery) = (Reply::Begun, delivery);
         self.output.head(id, block, is_last);
         is_last.then(|| self.end_reply(id));
     }
@@ -453,6 +470,19 @@ impl Session {
         Poll::Pending
     }
 
+    /// Whether a stream waits for its own window, which all that it has sent should have reopened.
+    pub fn is_left_unread(&self, id: u32) -> bool {
+        let stream = self.streams.get(&id);
+        stream.is_some_and(|it| it.window <= 0 && self.output.has_written(it.sent_up_to))
+    }
+
+    /// It is ready once all that a stream has sent has been written.
+    pub fn poll_written(&mut self, id: u32, waker: &Waker) -> Poll<()> {
+        // Its task is about to be dropped.
+        let Some(stream) = self.streams.get(&id) else { return Poll::Pending };
+        self.output.poll_written(stream.sent_up_to, waker)
+    }
+
     /// Says whether a stream's task is waiting for its response's body.
     pub fn set_waiting(&mut self, id: u32, is_waiting: bool) {
         let reply = if is_waiting { Reply::Waiting } else { Reply::Begun };
@@ -468,25 +498,41 @@ impl Session {
     /// How much a stream may send now, if its reply is at this stage.
     fn room(&self, id: u32, stage: Reply) -> Option<usize> {
         let stream = self.streams.get(&id).filter(|it| it.reply == stage)?;
+        let turn = self.turn_bytes - stream.sent_since(self.round_began);
+        Some(self.common_room().min(stream.window.max(0) as usize).min(turn))
+    }
+
+    /// How much all streams together may send now.
+    fn common_room(&self) -> usize {
         let most = BUFFER_BYTES + ROUND_BYTES * self.streams.len();
-        let window = self.window.min(stream.window).max(0) as usize;
-        Some(most.saturating_sub(self.output.len()).min(window))
+        most.saturating_sub(self.output.len()).min(self.window.max(0) as usize)
     }
 
     fn send(&mut self, id: u32, bytes: &[u8], is_last: bool) {
         let stream = self.streams.get_mut(&id).expect("it has a room");
         self.sends += 1;
         self.window -= bytes.len() as i64;
+        stream.sent_in_round = stream.sent_since(self.round_began) + bytes.len();
         (stream.window, stream.sent_at) = (stream.window - bytes.len() as i64, self.sends);
         self.output.data(id, bytes, is_last);
+        stream.sent_up_to = self.output.end();
     }
 
     /// The client may open another stream as soon as it has seen this one's end.
     fn end_reply(&mut self, id: u32) {
+        if let Some(delivery) = self.streams.get_mut(&id).and_then(|it| it.delivery.take()) {
+            self.output.keep_until_written(delivery);
+        }
         match self.streams.get_mut(&id) {
             Some(Stream { arriving: Some(_), reply, .. }) => *reply = Reply::Ended,
             _ => drop(self.close(id)),
         }
+    }
+}
+
+impl Stream {
+    fn sent_since(&self, round_began: u64) -> usize {
+        if self.sent_at > round_began { self.sent_in_round } else { 0 }
     }
 }
 

@@ -5,22 +5,20 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use hyper::Response;
 use hyper::body::{Body, Frame};
 use hyper::header::CONNECTION;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::patience::{LOOKS, Patience};
 use super::places::{Claimed, OWN_PLACES};
 use super::{Shared, heads};
 use crate::http::LINGER;
 use crate::http::inbound::CutShort;
-use crate::http::socket::wait_out;
 
 /// So many requests that have had their responses may still be sent to their ends. Clients such as
 /// curl report a reset, and not the 401 or 413 that came before it.
@@ -81,7 +79,8 @@ impl Responder {
             }
             let block = heads::response(head.status, &head.headers, body.size_hint().exact());
             let body = Some(body).filter(|it| !is_head && !it.is_end_stream());
-            self.shared.session.lock().send_head(self.stream, &block, body.is_none());
+            let delivery = (!self.is_unclaimed).then(|| self.shared.connection.deliver());
+            self.shared.session.lock().send_head(self.stream, &block, body.is_none(), delivery);
             (body, place)
         };
         if let Some(mut body) = body {
@@ -90,7 +89,7 @@ impl Responder {
                 let frame = self.next_frame(&mut body).await;
                 is_last = frame.is_none() || body.is_end_stream();
                 let bytes = frame.and_then(|Ok(it)| it.into_data().ok()).unwrap_or_default();
-                if !self.send(&bytes, is_last, self.shared.write_time).await {
+                if !self.send(&bytes, is_last).await {
                     return;
                 }
             }
@@ -120,16 +119,24 @@ impl Responder {
 
     /// Says whether the client took them in time. It can stall one stream and go on reading the socket,
     /// so the socket's own timeout would never fire.
-    fn send(&self, mut bytes: &[u8], is_last: bool, time: Duration) -> impl Future<Output = bool> {
-        let mut stall = None;
+    fn send(&self, mut bytes: &[u8], is_last: bool) -> impl Future<Output = bool> {
+        let Shared { session, carried, write_time, .. } = &*self.shared;
+        let (mut waiting, pause) = (None, || sleep(*write_time / LOOKS));
         poll_fn(move |cx| {
-            let sent =
-                self.shared.session.lock().poll_send(self.stream, &mut bytes, is_last, cx.waker());
-            if sent.is_ready() {
+            if session.lock().poll_send(self.stream, &mut bytes, is_last, cx.waker()).is_ready() {
                 return Poll::Ready(true);
             }
-            let stall = stall.get_or_insert_with(|| wait_out(Instant::now(), time).boxed());
-            stall.poll_unpin(cx).map(|()| false)
+            let (look, patience) = waiting.get_or_insert_with(|| {
+                (Box::pin(pause()), Box::new(Patience::new(carried.load(Relaxed), bytes.len())))
+            });
+            loop {
+                ready!(look.as_mut().poll(cx));
+                let is_left_unread = session.lock().is_left_unread(self.stream);
+                if !patience.lasts(carried.load(Relaxed), bytes.len(), is_left_unread) {
+                    return Poll::Ready(false);
+                }
+                look.set(pause());
+            }
         })
     }
 

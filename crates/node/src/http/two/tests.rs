@@ -50,7 +50,7 @@ where
     B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
 {
     let (near, far) = duplex(socket_bytes);
-    let shared = Shared::new(Places::new().into(), Duration::from_secs(30));
+    let shared = Shared::new(Connection::detached(), Places::new().into(), Duration::from_secs(30));
     let mut protocol = Protocol::new(near, shared, handle);
     protocol.busy_at = is_busy.then(|| Instant::now() + Duration::from_secs(3600));
     tokio::spawn(poll_fn(move |cx| protocol.poll(cx)));
@@ -425,6 +425,88 @@ async fn long_responses_take_turns_at_the_connections_window() {
         got[number] += length;
     }
     assert!(got.iter().all(|&it| it > 1 << 19), "{got:?}");
+}
+
+/// A link that carries so many bytes a second to its client.
+fn slow(socket: DuplexStream, bytes_a_second: u32) -> DuplexStream {
+    let (near, far) = duplex(4096);
+    let ((mut from_router, mut to_router), (mut from_client, mut to_client)) =
+        (tokio::io::split(socket), tokio::io::split(near));
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_router).await });
+    tokio::spawn(async move {
+        let mut piece = [0; 4096];
+        while let Ok(bytes @ 1..) = from_router.read(&mut piece).await {
+            sleep(Duration::from_secs(bytes as u64) / bytes_a_second).await;
+            _ = to_client.write_all(&piece[..bytes]).await;
+        }
+    });
+    far
+}
+
+async fn long_answer(_: Request<Inbound>) -> Response<Full<Bytes>> {
+    let mut response = Response::new(Full::from(vec![0; 36_000]));
+    response.extensions_mut().insert(Claimed);
+    response
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reads_steadily_loses_no_answer_however_many_share_its_link() {
+    let wide = 1 << 30;
+    for (bytes_a_second, windows) in
+        [(150_000, [wide; 2]), (2000, [wide; 2]), (2000, [1000, wide]), (8000, [65_535; 2])]
+    {
+        let socket = slow(served(1 << 15, false, long_answer), bytes_a_second);
+        let mut sender = client(socket, windows).await;
+        let ask = |_| sender.send_request(post(None).body(()).unwrap(), true).unwrap().0;
+        let read = async |response: h2::client::ResponseFuture| {
+            read_all(response.await?.body_mut()).await.map(|it| it.len())
+        };
+        for length in join_all(Vec::from_iter((0..STREAMS).map(ask).map(read))).await {
+            assert_eq!(length.unwrap(), 36_000, "{bytes_a_second} a second through {windows:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_answer_does_not_wait_for_each_long_one_to_fill_the_output() {
+    let socket = served(1 << 15, false, async |request: Request<Inbound>| {
+        let bytes = if request.headers().contains_key("short") { 100 } else { 1 << 20 };
+        let mut response = Response::new(Full::from(vec![0; bytes]));
+        response.extensions_mut().insert(Claimed);
+        response
+    });
+    let mut sender = client(slow(socket, 100_000), [1 << 30; 2]).await;
+    let mut ask = |request: hyper::http::request::Builder| {
+        sender.send_request(request.body(()).unwrap(), true).unwrap().0
+    };
+    let _long = Vec::from_iter((0..100).map(|_| ask(post(None))));
+    sleep(MOMENT).await;
+    let (began, short) = (Instant::now(), ask(post(None).header("short", "yes")));
+    read_all(short.await.unwrap().body_mut()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pings_do_not_keep_an_answer_whose_client_takes_none_of_it() {
+    for windows in [[1000, 1 << 30], [1 << 30, 65_535]] {
+        let socket = served(1 << 20, false, async |_| Response::new(Full::from(vec![0; 1 << 20])));
+        let mut builder = h2::client::Builder::new();
+        builder.initial_window_size(windows[0]).initial_connection_window_size(windows[1]);
+        let (mut sender, mut connection) = builder.handshake::<_, Bytes>(socket).await.unwrap();
+        let mut pings = connection.ping_pong().unwrap();
+        tokio::spawn(connection);
+        let (response, mut stream) =
+            sender.send_request(post(None).body(()).unwrap(), true).unwrap();
+        let (_unread, began) = (response.await.unwrap(), Instant::now());
+        tokio::spawn(async move {
+            while pings.ping(h2::Ping::opaque()).await.is_ok() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        });
+        let reset = timeout(Duration::from_secs(33), poll_fn(|cx| stream.poll_reset(cx))).await;
+        assert_eq!(reset.unwrap().unwrap(), Reason::CANCEL);
+        assert!(began.elapsed() >= Duration::from_secs(30));
+    }
 }
 
 #[tokio::test(start_paused = true)]
