@@ -57,7 +57,7 @@ Answers of one token on real source code, which we had not tuned to, could not t
 | Tune `h2`'s windows and frames | Not built. Its queues for each frame remain, and so do our 700 lines that scanned its bytes to pace, gather and protect it |
 | Use `h2` without hyper | Not built. It cannot grant one stream a window, or take a write from a link's reader |
 | All our own | Not built. HPACK and the checks on heads are where the dangers lie |
-| **Our own streams, windows and frames of data, and `h2`'s codec for all other frames** | Chosen. The codec is exported only as an unstable feature, so its version is pinned |
+| **Our own streams, windows and frames of data, and `h2`'s codec for all other frames** | Chosen. The codec is exported only as an unstable feature, so its version is pinned. Heads [have since left it](decoding-heads.md) |
 
 A thread reads into one buffer of 64 KiB, and copies from there to each body. Reading straight into a body would take a system call for each frame, and most gateways send 16 KiB.
 Responses use no table of headers, so there is no encoder. An idle connection frees its buffers, so the rule that closed all but 64 grown ones is gone.

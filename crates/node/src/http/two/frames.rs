@@ -1,7 +1,7 @@
 //! The frames of HTTP/2 (RFC 9113, sections 3.4, 4.1 and 6).
 //!
-//! Frames of data are read here, so that their bytes are copied once, to their body. The `h2` crate
-//! decodes and checks all others.
+//! Frames of data are read here, so that their bytes are copied once, to their body. So are heads, so
+//! that an odd one harms only its own stream. The `h2` crate decodes and checks all others.
 
 use std::io;
 use std::pin::Pin;
@@ -14,7 +14,8 @@ use h2::proto::Error;
 use h2::{Codec, Reason};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::http::BUFFER_BYTES;
+use super::heads::Head;
+use super::hpack::Decoder;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 pub const HEADER_BYTES: usize = 9;
@@ -25,9 +26,9 @@ pub const LONGEST_WRITTEN_BYTES: usize = 16 * 1024;
 
 pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
-pub const PRIORITY: u8 = 2;
 pub const RST_STREAM: u8 = 3;
 pub const SETTINGS: u8 = 4;
+pub const PUSH_PROMISE: u8 = 5;
 pub const PING: u8 = 6;
 pub const GOAWAY: u8 = 7;
 pub const WINDOW_UPDATE: u8 = 8;
@@ -37,6 +38,7 @@ pub const ACK: u8 = 1;
 pub const END_STREAM: u8 = 1;
 pub const END_HEADERS: u8 = 4;
 pub const PADDED: u8 = 8;
+pub const HAS_PRIORITY: u8 = 0x20;
 
 pub fn write(out: &mut Vec<u8>, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
     let ([_, a, b, c], [d, e, f, g]) = ((payload.len() as u32).to_be_bytes(), stream.to_be_bytes());
@@ -47,9 +49,8 @@ pub fn write(out: &mut Vec<u8>, kind: u8, flags: u8, stream: u32, payload: &[u8]
 #[derive(Debug, PartialEq)]
 pub enum Event<'a> {
     Data(Piece<'a>),
+    Head(Box<Head>),
     Other(Box<Frame>),
-    /// The head of this stream, or its trailers, broke a rule that leaves other streams unharmed.
-    Malformed(u32),
 }
 
 /// As much of a frame of data as has come.
@@ -82,16 +83,19 @@ enum Place {
 
 pub struct Reader {
     place: Place,
-    /// A head has begun, which only its continuations may follow.
-    is_in_head: bool,
+    /// One that has begun, which only its continuations may follow.
+    head: Option<Box<Head>>,
+    /// What has come of its latest frame.
+    payload: Vec<u8>,
+    decoder: Decoder,
     codec: Codec<Feed, &'static [u8]>,
 }
 
 impl Reader {
     pub fn new() -> Self {
-        let mut codec = Codec::with_max_recv_frame_size(Feed::default(), LONGEST_READ_BYTES);
-        codec.set_max_recv_header_list_size(BUFFER_BYTES);
-        Self { place: Place::Preface(PREFACE), is_in_head: false, codec }
+        let codec = Codec::with_max_recv_frame_size(Feed::default(), LONGEST_READ_BYTES);
+        let (place, decoder) = (Place::Preface(PREFACE), Decoder::new());
+        Self { place, head: None, payload: Vec::new(), decoder, codec }
     }
 
     /// Takes the next event off the front of `bytes`. It is none once they are used up, and an error
@@ -107,7 +111,11 @@ impl Reader {
                 Place::Header(header, HEADER_BYTES) => self.begin(header)?,
                 Place::Other(header, 0) => {
                     self.place = Place::Header([0; HEADER_BYTES], 0);
-                    match self.decode(header)? {
+                    let event = match self.head.take() {
+                        Some(head) => self.continue_head(head, header)?,
+                        None => self.decode()?,
+                    };
+                    match event {
                         Some(event) => return Ok(Some(event)),
                         None => continue,
                     }
@@ -142,7 +150,10 @@ impl Reader {
                 }
                 Place::Other(header, left) if !is_used_up => {
                     let more = take(left);
-                    self.codec.get_mut().0.extend_from_slice(more);
+                    match self.head {
+                        Some(_) => self.payload.extend_from_slice(more),
+                        None => self.codec.get_mut().0.extend_from_slice(more),
+                    }
                     Place::Other(header, left - more.len())
                 }
                 _ => return Ok(None),
@@ -153,35 +164,64 @@ impl Reader {
     fn begin(&mut self, bytes: [u8; HEADER_BYTES]) -> Result<Place, Reason> {
         let [a, b, c, kind, flags, stream @ ..] = bytes;
         let length = u32::from_be_bytes([0, a, b, c]) as usize;
-        let stream = u32::from_be_bytes(stream) & (u32::MAX >> 1);
+        let stream = stream_of(stream);
         let (header, is_padded) = (Header { length, kind, flags, stream }, flags & PADDED != 0);
         match kind {
             _ if length > LONGEST_READ_BYTES => Err(Reason::FRAME_SIZE_ERROR),
-            _ if self.is_in_head && kind != CONTINUATION => Err(Reason::PROTOCOL_ERROR),
+            CONTINUATION if self.head.as_ref().is_some_and(|it| it.stream == stream) => {
+                Ok(Place::Other(header, length))
+            }
+            _ if self.head.is_some() => Err(Reason::PROTOCOL_ERROR),
+            HEADERS if stream != 0 => {
+                self.head = Some(Head::new(stream, flags & END_STREAM != 0).into());
+                Ok(Place::Other(header, length))
+            }
+            HEADERS | CONTINUATION | PUSH_PROMISE => Err(Reason::PROTOCOL_ERROR),
             DATA if stream == 0 || is_padded && length == 0 => Err(Reason::PROTOCOL_ERROR),
             DATA if is_padded => Ok(Place::PadLength(header)),
             DATA => Ok(Place::Data(header, length, 0)),
             _ => {
-                self.is_in_head =
-                    matches!(kind, HEADERS | CONTINUATION) && flags & END_HEADERS == 0;
                 self.codec.get_mut().0.extend_from_slice(&bytes);
                 Ok(Place::Other(header, length))
             }
         }
     }
 
-    fn decode(&mut self, header: Header) -> Result<Option<Event<'static>>, Reason> {
+    fn continue_head(
+        &mut self,
+        mut head: Box<Head>,
+        Header { kind, flags, stream, .. }: Header,
+    ) -> Result<Option<Event<'static>>, Reason> {
+        let payload = std::mem::take(&mut self.payload);
+        let mut piece = &payload[..];
+        if kind == HEADERS && flags & PADDED != 0 {
+            let (&pad, rest) = piece.split_first().ok_or(Reason::PROTOCOL_ERROR)?;
+            piece = &rest[..rest.len().checked_sub(pad.into()).ok_or(Reason::PROTOCOL_ERROR)?];
+        }
+        if kind == HEADERS && flags & HAS_PRIORITY != 0 {
+            let (&[parent @ .., _], rest) =
+                piece.split_first_chunk::<5>().ok_or(Reason::FRAME_SIZE_ERROR)?;
+            (piece, head.is_malformed) = (rest, stream_of(parent) == stream);
+        }
+        let is_last = flags & END_HEADERS != 0;
+        self.decoder.decode(piece, is_last, |field| head.add(field))?;
+        self.head = Some(head);
+        Ok(self.head.take_if(|_| is_last).map(Event::Head))
+    }
+
+    fn decode(&mut self) -> Result<Option<Event<'static>>, Reason> {
         match self.codec.poll_next_unpin(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Some(Ok(frame))) => Ok(Some(Event::Other(frame.into()))),
-            Poll::Pending => Ok(None),
             // Priorities are ignored, and so are their faults.
-            Poll::Ready(Some(Err(Error::Reset(..)))) => {
-                Ok((header.kind != PRIORITY).then_some(Event::Malformed(header.stream)))
-            }
+            Poll::Pending | Poll::Ready(Some(Err(Error::Reset(..)))) => Ok(None),
             Poll::Ready(Some(Err(Error::GoAway(_, reason, _)))) => Err(reason),
             Poll::Ready(Some(Err(Error::Io(..))) | None) => Err(Reason::INTERNAL_ERROR),
         }
     }
+}
+
+fn stream_of(bytes: [u8; 4]) -> u32 {
+    u32::from_be_bytes(bytes) & (u32::MAX >> 1)
 }
 
 /// The bytes that the codec has yet to read. It is never given anything to write.

@@ -2,12 +2,17 @@
 
 use std::time::SystemTime;
 
-use h2::frame::{Headers, parse_u64};
+use bytes::Bytes;
+use h2::frame::parse_u64;
 use hyper::header::{
-    CONNECTION, CONTENT_LENGTH, DATE, HeaderMap, HeaderName, TE, TRANSFER_ENCODING, UPGRADE,
+    CONNECTION, CONTENT_LENGTH, DATE, HeaderMap, HeaderName, HeaderValue, TE, TRANSFER_ENCODING,
+    UPGRADE,
 };
 use hyper::http::uri::{Authority, Parts, PathAndQuery};
 use hyper::{Method, Request, StatusCode, Uri, Version};
+
+use super::hpack::{self, Field};
+use crate::http::BUFFER_BYTES;
 
 /// Gives the client's table of headers no room. So no head depends on another, or on its settings.
 const NO_TABLE: u8 = 0x20;
@@ -15,31 +20,84 @@ const NO_TABLE: u8 = 0x20;
 const STATUS: u8 = 0x08;
 const FIELD: u8 = 0x00;
 
-/// A request with the length that it declares, unless it is malformed.
-pub fn request(head: Headers) -> Option<Request<Option<u64>>> {
-    let (pseudo, fields) = head.into_parts();
-    let method = pseudo.method.filter(|_| pseudo.status.is_none() && pseudo.protocol.is_none())?;
-    let mut uri = Parts::default();
-    if let Some(authority) = pseudo.authority {
-        uri.authority = Some(Authority::try_from(&*authority).ok()?);
+/// A request's head or its trailers.
+#[derive(Debug, Default, PartialEq)]
+pub struct Head {
+    pub stream: u32,
+    pub ends_stream: bool,
+    /// It breaks a rule, which harms only its own stream.
+    pub is_malformed: bool,
+    bytes: usize,
+    method: Option<Bytes>,
+    scheme: Option<Bytes>,
+    authority: Option<Bytes>,
+    path: Option<Bytes>,
+    fields: HeaderMap,
+}
+
+impl Head {
+    pub fn new(stream: u32, ends_stream: bool) -> Self {
+        Self { stream, ends_stream, ..Self::default() }
     }
-    match (pseudo.scheme, pseudo.path) {
-        (None, None) if method == Method::CONNECT => {}
-        (Some(scheme), Some(path)) if method != Method::CONNECT && !path.is_empty() => {
-            uri.scheme = Some(scheme.parse().ok()?).filter(|_| uri.authority.is_some());
-            uri.path_and_query = Some(PathAndQuery::try_from(&*path).ok()?);
+
+    /// Takes the next field, which is none if it was too long to keep.
+    pub fn add(&mut self, field: Option<Field>) {
+        self.bytes = self.bytes.saturating_add(field.as_ref().map_or(usize::MAX, hpack::size));
+        if let Some(field) = field.filter(|_| !self.is_too_long()) {
+            self.is_malformed |= self.keep(field).is_none();
         }
-        _ => return None,
     }
-    let mut declared = None;
-    for length in fields.get_all(CONTENT_LENGTH) {
-        let length = parse_u64(length.as_bytes()).ok().filter(|_| !length.is_empty())?;
-        (*declared.get_or_insert(length) == length).then_some(())?;
+
+    fn is_too_long(&self) -> bool {
+        self.bytes > BUFFER_BYTES
     }
-    let mut request = Request::new(declared);
-    (*request.method_mut(), *request.uri_mut()) = (method, Uri::from_parts(uri).ok()?);
-    (*request.version_mut(), *request.headers_mut()) = (Version::HTTP_2, fields);
-    Some(request)
+
+    fn keep(&mut self, (name, value): Field) -> Option<()> {
+        let place = match &name[..] {
+            b":method" => &mut self.method,
+            b":scheme" => &mut self.scheme,
+            b":authority" => &mut self.authority,
+            b":path" => &mut self.path,
+            name => {
+                let name = HeaderName::from_lowercase(name).ok()?;
+                (!is_for_one_hop(&name) || name == TE && value == "trailers").then_some(())?;
+                let value = HeaderValue::from_maybe_shared(value).ok()?;
+                return self.fields.try_append(name, value).ok().map(drop);
+            }
+        };
+        (place.replace(value).is_none() && self.fields.is_empty()).then_some(())
+    }
+
+    /// The request, with the length that it declares, or the status that refuses it.
+    pub fn into_request(self) -> Result<Request<Option<u64>>, StatusCode> {
+        match self.is_too_long() {
+            true => Err(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
+            false => self.request().ok_or(StatusCode::BAD_REQUEST),
+        }
+    }
+
+    fn request(self) -> Option<Request<Option<u64>>> {
+        let method = Method::from_bytes(&self.method.filter(|_| !self.is_malformed)?).ok()?;
+        let mut uri = Parts::default();
+        uri.authority = self.authority.map(Authority::from_maybe_shared).transpose().ok()?;
+        match (self.scheme, self.path) {
+            (None, None) if method == Method::CONNECT => {}
+            (Some(scheme), Some(path)) if method != Method::CONNECT && !path.is_empty() => {
+                uri.scheme = Some(scheme[..].try_into().ok()?).filter(|_| uri.authority.is_some());
+                uri.path_and_query = Some(PathAndQuery::from_maybe_shared(path).ok()?);
+            }
+            _ => return None,
+        }
+        let mut declared = self.ends_stream.then_some(0);
+        for length in self.fields.get_all(CONTENT_LENGTH) {
+            let length = parse_u64(length.as_bytes()).ok().filter(|_| !length.is_empty())?;
+            (*declared.get_or_insert(length) == length).then_some(())?;
+        }
+        let mut request = Request::new(declared);
+        (*request.method_mut(), *request.uri_mut()) = (method, Uri::from_parts(uri).ok()?);
+        (*request.version_mut(), *request.headers_mut()) = (Version::HTTP_2, self.fields);
+        Some(request)
+    }
 }
 
 /// The block of a response that has nothing but its status.
@@ -75,7 +133,7 @@ fn is_for_one_hop(name: &HeaderName) -> bool {
         || matches!(name.as_str(), "keep-alive" | "proxy-connection")
 }
 
-fn add_string(block: &mut Vec<u8>, bytes: &[u8]) {
+pub fn add_string(block: &mut Vec<u8>, bytes: &[u8]) {
     block.push(bytes.len().min(127) as u8);
     if let Some(mut rest) = bytes.len().checked_sub(127) {
         while rest >= 128 {

@@ -7,6 +7,7 @@
 
 mod frames;
 mod heads;
+mod hpack;
 mod output;
 mod patience;
 mod places;

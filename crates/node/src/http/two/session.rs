@@ -5,13 +5,13 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use foldhash::HashMap;
 use h2::Reason;
-use h2::frame::{Frame, Headers};
+use h2::frame::Frame;
 use hyper::header::EXPECT;
 use hyper::{Request, StatusCode};
 use tokio::task::AbortHandle;
 
 use super::frames::{ACK, Event, GOAWAY, LONGEST_READ_BYTES, PING, Piece, SETTINGS};
-use super::heads;
+use super::heads::{self, Head};
 use super::output::Output;
 use super::uploads::{Uploads, WINDOW_BYTES};
 use crate::http::connections::Delivery;
@@ -214,16 +214,10 @@ impl Session {
     pub fn receive(&mut self, event: Event) -> Result<Option<Opened>, Reason> {
         let frame = match event {
             Event::Data(piece) => return self.receive_data(piece).map(|()| None),
-            Event::Malformed(stream) => {
-                if self.is_new(stream)? || self.streams.contains_key(&stream) {
-                    self.reset(stream, Reason::PROTOCOL_ERROR);
-                }
-                return Ok(None);
-            }
+            Event::Head(head) => return self.receive_head(*head),
             Event::Other(frame) => *frame,
         };
         match frame {
-            Frame::Headers(head) => return self.receive_head(head),
             Frame::Reset(reset) => self.cancel(self.known(reset.stream_id().into())?),
             Frame::WindowUpdate(update) => {
                 self.widen(update.stream_id().into(), update.size_increment().into())?
@@ -246,7 +240,9 @@ impl Session {
                     self.go_away(Reason::NO_ERROR);
                 }
             }
-            Frame::PushPromise(_) | Frame::Data(_) => return Err(Reason::PROTOCOL_ERROR),
+            Frame::PushPromise(_) | Frame::Headers(_) | Frame::Data(_) => {
+                return Err(Reason::PROTOCOL_ERROR);
+            }
             Frame::Ping(_) | Frame::GoAway(_) | Frame::Priority(_) => {}
         }
         Ok(None)
@@ -264,30 +260,25 @@ impl Session {
         Ok(self.known(stream)? > before && !matches!(self.farewell, Farewell::Final(_)))
     }
 
-    fn receive_head(&mut self, head: Headers) -> Result<Option<Opened>, Reason> {
-        let (stream, has_body) = (u32::from(head.stream_id()), !head.is_end_stream());
+    fn receive_head(&mut self, head: Head) -> Result<Option<Opened>, Reason> {
+        let (stream, has_body) = (head.stream, !head.ends_stream);
         if !self.is_new(stream)? {
-            match has_body && self.streams.contains_key(&stream) {
+            match (has_body || head.is_malformed) && self.streams.contains_key(&stream) {
                 true => self.reset(stream, Reason::PROTOCOL_ERROR),
                 false => self.receive_body(stream, &[], true),
             }
             return Ok(None);
         }
-        if head.is_over_size() {
-            self.output.head(
-                stream,
-                &heads::bare(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
-                true,
-            );
-            has_body.then(|| self.output.reset(stream, Reason::NO_ERROR));
-            return Ok(None);
-        }
-        let request = heads::request(head).filter(|it| has_body || it.body().unwrap_or(0) == 0);
-        let request = match request {
-            Some(request) if self.streams.len() < STREAMS => request,
-            _ => {
-                let reason = request.map_or(Reason::PROTOCOL_ERROR, |_| Reason::REFUSED_STREAM);
-                self.output.reset(stream, reason);
+        let request = match head.into_request() {
+            Ok(request) if self.streams.len() < STREAMS => request,
+            Ok(_) => {
+                self.output.reset(stream, Reason::REFUSED_STREAM);
+                return Ok(None);
+            }
+            // A status reaches a gateway's client, where a reset alone would become a 502.
+            Err(status) => {
+                self.output.head(stream, &heads::bare(status), true);
+                has_body.then(|| self.output.reset(stream, Reason::NO_ERROR));
                 return Ok(None);
             }
         };

@@ -14,11 +14,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::frames::*;
+use super::heads::Head;
 use super::uploads::WINDOW_BYTES;
 use super::*;
 
 /// The fewest streams that show a gateway.
 const CROWD: usize = crate::http::CLIENTS_STREAMS + 1;
+const PRIORITY: u8 = 2;
 const MOMENT: Duration = Duration::from_millis(100);
 /// A POST to `/` over HTTP.
 const POST: &[u8] = b"\x83\x86\x84";
@@ -172,6 +174,7 @@ fn script() -> impl Strategy<Value = Vec<u8>> {
 enum Read {
     /// Its stream, its bytes, what it takes of the windows, and whether it is the last.
     Data(u32, Vec<u8>, usize, bool),
+    Head(Box<Head>),
     Other(Box<Frame>),
     Malformed(u32),
     Broken,
@@ -191,6 +194,27 @@ fn push(all: &mut Vec<Read>, read: Read) {
     }
 }
 
+fn read_head(head: Box<Head>) -> Read {
+    if head.is_malformed { Read::Malformed(head.stream) } else { Read::Head(head) }
+}
+
+fn head_of(frame: h2::frame::Headers) -> Box<Head> {
+    let mut head = Head::new(frame.stream_id().into(), frame.is_end_stream());
+    let (pseudo, fields) = frame.into_parts();
+    let pseudo = [
+        (":method", pseudo.method.as_ref().map(Method::as_str)),
+        (":scheme", pseudo.scheme.as_deref()),
+        (":authority", pseudo.authority.as_deref()),
+        (":path", pseudo.path.as_deref()),
+        (":status", pseudo.status.as_ref().map(|it| it.as_str())),
+    ];
+    let pseudo = pseudo.into_iter().filter_map(|(name, value)| Some((name, value?.as_bytes())));
+    for (name, value) in pseudo.chain(fields.iter().map(|it| (it.0.as_str(), it.1.as_bytes()))) {
+        head.add(Some((name.to_owned().into(), value.to_vec().into())));
+    }
+    head.into()
+}
+
 fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
     let (mut reader, mut all) = (Reader::new(), Vec::new());
     for mut bytes in [PREFACE, script].concat().chunks(cut) {
@@ -201,7 +225,7 @@ fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
                     Read::Data(stream, bytes.into(), bytes.len() + padding, ends_stream)
                 }
                 Ok(Some(Event::Other(frame))) => Read::Other(frame),
-                Ok(Some(Event::Malformed(stream))) => Read::Malformed(stream),
+                Ok(Some(Event::Head(head))) => read_head(head),
                 Err(_) => return all.into_iter().chain([Read::Broken]).collect(),
             };
             push(&mut all, read);
@@ -210,11 +234,12 @@ fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
     all
 }
 
-/// The same, for as many whole frames as there are. Also gives their length.
+/// The same, for as many whole frames as there are. Also gives their length. It stops before a head that
+/// the library does not read to its end.
 fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
     let mut codec =
         h2::Codec::<_, Bytes>::with_max_recv_frame_size(Feed::default(), LONGEST_READ_BYTES);
-    let (mut all, mut rest) = (Vec::new(), script);
+    let (mut all, mut rest, mut length_read) = (Vec::new(), script, 0);
     while let Some(&[a, b, c, kind, flags, ..]) = rest.first_chunk::<HEADER_BYTES>()
         && let length = u32::from_be_bytes([0, a, b, c]) as usize
         && let Some(frame) = rest.split_off(..HEADER_BYTES + length)
@@ -228,20 +253,23 @@ fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
             Ok(Frame::Data(it)) => {
                 Read::Data(it.stream_id().into(), it.payload().to_vec(), length, it.is_end_stream())
             }
+            Ok(Frame::Headers(frame)) => read_head(head_of(frame)),
+            Ok(Frame::PushPromise(_)) => Read::Broken,
             Ok(frame) => Read::Other(frame.into()),
             Err(h2::proto::Error::Reset(..)) if kind == PRIORITY => continue,
-            Err(h2::proto::Error::Reset(stream, ..)) => Read::Malformed(stream.into()),
+            Err(h2::proto::Error::Reset(stream, ..)) if flags & END_HEADERS != 0 => {
+                Read::Malformed(stream.into())
+            }
+            Err(_) if matches!(kind, HEADERS | CONTINUATION) => return (all, length_read),
             Err(_) => Read::Broken,
         };
         push(&mut all, read);
-        match all.last() {
-            Some(Read::Broken) => break,
-            // The library forgets that such a head has not ended, and lets other frames follow.
-            Some(Read::Malformed(_)) if flags & END_HEADERS == 0 => break,
-            _ => {}
+        length_read = script.len() - rest.len();
+        if all.last() == Some(&Read::Broken) {
+            break;
         }
     }
-    (all, script.len() - rest.len())
+    (all, length_read)
 }
 
 /// The heads and bodies of the requests that came whole, and how many there were of each.
