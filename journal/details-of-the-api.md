@@ -94,7 +94,7 @@ A large body's passage to its engine counts towards the ten seconds.
 |---|---|---|
 | Open connections (`--max-connections`) | 100,000, or one for each 256 KiB of memory if that is fewer. The limit on open files can lower it further | The router closes idle connections of the tenant that has the most, the longest idle first. A 429 over HTTP/1.1 closes its own |
 | Their memory (`--request-mib`) | A third of memory, up to 24 GiB. It covers buffers, the body, parsing, the prompt and the unread answer. Memory that is needed only briefly counts up to twice, because the allocator does not release it at once. Once half is in use, freed memory goes back to the system at once | 429 |
-| Bodies on one HTTP/2 connection whose requests have yet to be let in | 1 MiB. On one with over 100 streams, 2 KiB of each while the router is short of CPU, and for 5 s more | Flow control keeps the rest with the client |
+| An HTTP/2 body whose request has yet to be let in | 1 MiB, which counts towards its tenant's memory. On a connection with over 100 streams, 2 KiB while the router is short of CPU, and for 5 s more. Bodies whose keys are still being checked count as one tenant's | Flow control keeps the rest with the client. If the memory is full, 429 |
 | The waits to be read, parsed and tokenised | The request's deadline, or 0.25 s in an [overload](../docs/architecture.md#overload). Tenants take turns | 429 |
 | HTTP/1.1 requests that a router has not even had time to read | As many as it can read in 3 s | New connections are closed at once, whatever their tenant. Without TLS they are sent a 429 first, which a client that is still writing can miss |
 | Refusals that wait for an HTTP/2 client's window | 16 on each connection, and 8,192 more on all together. One tenant may take seven eighths of those that others leave, and all clients without a valid key count as one | The stream is reset |

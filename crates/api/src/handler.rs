@@ -53,10 +53,14 @@ impl<B: Backend> http::Handler for Service<B> {
         connection.set_outlives_client(is_notice);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
         let responding = connection.clone().dating(Box::pin(async move {
-            if self.backend.is_behind() && !matches!(endpoint, Ok(Endpoint::Health)) {
-                _ = hold(Instant::now(), || !self.backend.is_behind()).await;
-            }
-            head.identify(&self.api.tenants).await;
+            let identifying = async {
+                if self.backend.is_behind() && !matches!(endpoint, Ok(Endpoint::Health)) {
+                    _ = hold(Instant::now(), || !self.backend.is_behind()).await;
+                }
+                head.identify(&self.api.tenants).await;
+            };
+            let identified = body.meanwhile(&self.api.accounts.strangers, identifying).await;
+            let endpoint = identified.and(endpoint);
             let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
             // A body that is left unread ends the connection. Say so, or the client might send its

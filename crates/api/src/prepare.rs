@@ -118,15 +118,16 @@ impl<B: Backend> Service<B> {
         patience.since -= waited;
         let unread =
             room.claim.unread().unwrap_or(FLOOD_INTAKE).min(PROMISED_WAIT).saturating_sub(waited);
-        if let Err(refusal) = self.enter(head, room, patience).await {
+        let entry = body.meanwhile(&room.account.memory, self.enter(head, room, patience)).await;
+        if let Err(refusal) = entry.flatten() {
             body.discard(room, patience, self.api.body_time).await;
             return Err(refusal);
         }
         let (entered, in_line) = (Instant::now(), patience.since.elapsed());
-        let bytes = body.read_in_time(room, patience, self.api.body_time).await?;
+        let (bytes, held_back) = body.read_in_time(room, patience, self.api.body_time).await?;
         let unseen = match room.account.turns.is_in_flood(patience) {
-            true => unread + entered.elapsed().min(FLOOD_INTAKE),
-            false => Duration::ZERO,
+            true => unread + entered.elapsed().min(FLOOD_INTAKE).max(held_back),
+            false => held_back,
         };
         // The client may have sent its last byte before the wait in line.
         let (arrived, since) = (clock::now() - in_line, Instant::now() - in_line);

@@ -26,7 +26,7 @@ pub struct Room {
     amount: usize,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortfall {
     /// Until other requests end.
     ForNow,

@@ -25,6 +25,8 @@ const FIRST_ANSWER_TOKENS: u32 = 2048;
 
 pub struct Accounts {
     memory: Arc<Budget>,
+    /// The part of that for the bodies of requests whose keys have yet to be checked.
+    pub strangers: Arc<Share>,
     connections: Arc<Budget>,
     lines: Arc<Lines>,
     open: RwLock<HashMap<Tenant, Arc<Account>>>,
@@ -47,8 +49,10 @@ pub struct Reservation {
 
 impl Accounts {
     pub fn new(memory_bytes: usize, connections: usize, cores: usize) -> Self {
+        let memory = Budget::new(memory_bytes);
         Self {
-            memory: Budget::new(memory_bytes),
+            strangers: memory.share(),
+            memory,
             // The rest are for new connections, whose tenant is not yet known.
             connections: Budget::new(connections - connections.div_ceil(16)),
             lines: Lines::new(cores),

@@ -144,7 +144,7 @@ impl Lines {
 }
 
 impl Turns {
-    async fn take(
+    pub(crate) async fn take(
         &self,
         line: WorkLine,
         patience: Patience,

@@ -1,11 +1,13 @@
 use std::io;
 
 use flate2::bufread::{GzEncoder, ZlibEncoder};
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use hyper::client::conn::http2;
 use hyper_util::rt::TokioExecutor;
 
 use super::*;
+use crate::admission::offload::{Patience, WorkLine};
 
 pub fn compressed(encoding: &str, plain: &[u8]) -> Vec<u8> {
     let (mut out, level) = (Vec::new(), flate2::Compression::fast());
@@ -50,6 +52,33 @@ async fn http2(router: &Router, window: u32) -> http2::SendRequest<Full<Bytes>> 
 fn post(fields: Value) -> hyper::Request<Full<Bytes>> {
     let request = hyper::Request::post(format!("http://localhost{COMPLETIONS}"));
     request.body(completion(fields).to_string().into()).unwrap()
+}
+
+#[tokio::test]
+async fn a_tenants_line_keeps_no_other_tenants_body_out_of_a_shared_connection() {
+    let mut account = None;
+    let router = Router::configured(Script::Whole, &[], |api| {
+        let tenant = api.tenants.identify(Some(b"stranger")).ok().unwrap().tenant;
+        let room = api.accounts.reserve(&tenant, &quillpath_node::http::Connection::detached());
+        account = Some(room.unwrap().account.clone());
+    });
+    let turns = &account.as_ref().unwrap().turns;
+    let take = || turns.take(WorkLine::Entry, Patience::usual()).now_or_never();
+    let all_its_turns = Vec::from_iter(std::iter::from_fn(take));
+    let mut sender = http2(&router, 65_535).await;
+    let padded = || post(json!({"padding": " ".repeat(600_000)}));
+    let in_line = Vec::from_iter((0..4).map(|_| {
+        let mut request = padded();
+        request.headers_mut().insert(STRANGER[0].0, STRANGER[0].1.parse().unwrap());
+        tokio::spawn(sender.send_request(request))
+    }));
+    eventually("the line", async || router.fleet.received.load(SeqCst) == 4).await;
+    assert_eq!(sender.send_request(padded()).await.unwrap().status(), 200);
+    assert!(!in_line.iter().any(JoinHandle::is_finished));
+    drop(all_its_turns);
+    for response in in_line {
+        assert_eq!(response.await.unwrap().unwrap().status(), 200);
+    }
 }
 
 #[tokio::test]

@@ -1,12 +1,16 @@
 //! A request's body, in either protocol.
 
+use std::future::pending;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 
 use super::two::Upload;
+use crate::share::{Share, Shortfall};
 
 /// Over HTTP/2, a body that declares a usual length comes as one piece, in a buffer of its own. If it is
 /// dropped early, the client may still send the rest.
@@ -38,6 +42,34 @@ impl Inbound {
 
     pub fn is_http2(&self) -> bool {
         self.is_http2
+    }
+
+    /// Waits for something else, while what comes of the body counts against `memory`. Any other wait
+    /// before it is read would hold up the other bodies on an HTTP/2 connection.
+    pub async fn meanwhile<T>(
+        &self,
+        memory: &Arc<Share>,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, Shortfall> {
+        let counting = async {
+            let Some(Source::Two(upload)) = &self.source else { return pending().await };
+            upload.count_against(memory).await
+        };
+        tokio::select! {
+            biased;
+            done = wait => Ok(done),
+            shortfall = counting => Err(shortfall),
+        }
+    }
+
+    /// A clock of the time from now on for which it waits in an HTTP/2 connection, because the router
+    /// has not got round to reading that.
+    pub fn held_back(&self) -> impl Fn() -> Duration + use<> {
+        let clock = match &self.source {
+            Some(Source::Two(upload)) => Some(upload.held_back()),
+            _ => None,
+        };
+        move || clock.as_ref().map_or(Duration::ZERO, |it| it())
     }
 
     /// Says that only its end is of interest, so further pieces may be left out.

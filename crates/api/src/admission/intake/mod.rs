@@ -3,6 +3,7 @@
 mod decoder;
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,10 +17,12 @@ use tokio::time::Instant;
 use self::decoder::{Decoder, Encoding};
 use super::account::Reservation;
 use super::offload::Patience;
+use crate::RefusalKind;
 use crate::error::ApiError;
-use quillpath_core::Time;
+use quillpath_core::{DEADLINE, Time};
 use quillpath_node::http::{BUFFER_BYTES, Inbound, MAX_BODY_BYTES};
 use quillpath_node::lateness;
+use quillpath_node::share::Share;
 
 /// A window of 262,144 tokens holds about 190 screenshots, and agents send them all in every turn.
 const MAX_MEDIA_BODY_BYTES: usize = 256 << 20;
@@ -32,6 +35,9 @@ const TURN_TIME: Duration = Duration::from_micros(200);
 const SEGMENT_BYTES: usize = 64 * 1024;
 /// Larger blocks fit none of the allocator's size classes.
 const POOLED_BYTES: usize = 512 * 1024;
+
+/// A body's clocks are read no more often.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// A request's body, yet to be read.
 pub struct Upload {
@@ -85,6 +91,15 @@ impl Upload {
         (self.body.size_hint().lower() as usize).min(self.most_bytes)
     }
 
+    /// Waits for something before the body is read. What comes of it meanwhile counts against `memory`.
+    pub async fn meanwhile<T>(
+        &self,
+        memory: &Arc<Share>,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        Ok(self.body.meanwhile(memory, wait).await?)
+    }
+
     /// Reads a refused body and keeps none of it, which costs less than a new connection. Over HTTP/2
     /// that takes a quarter of what an answer does, so a gateway is told not to send a long one. So is a
     /// tenant with many on other connections, if the router is busy. If not, its refusal goes first.
@@ -118,43 +133,46 @@ impl Upload {
         }
     }
 
-    /// Like [`Self::read`], but gives up a flood's body that is stuck behind others on its connection.
-    /// Over HTTP/1 none is, and giving up would cost a new connection.
+    /// The body, and how long the router has held it back.
+    ///
+    /// It also gives up a flood's body that is stuck behind others on its connection. Over HTTP/1 none
+    /// is, and giving up would cost a new connection.
     pub async fn read_in_time(
         &mut self,
         room: &mut Reservation,
         patience: Patience,
         limit: Duration,
-    ) -> Result<Bytes, ApiError> {
-        if !self.body.is_http2() {
-            return self.read(room, limit).await;
-        }
-        let account = room.account.clone();
-        let read = account.turns.in_time(patience, pin!(self.read(room, limit))).await;
-        read.inspect_err(|_| self.body.decline())?
+    ) -> Result<(Bytes, Duration), ApiError> {
+        let (account, is_http2, held) =
+            (room.account.clone(), self.body.is_http2(), self.body.held_back());
+        let read = async {
+            tokio::select! {
+                biased;
+                read = self.read(room) => Ok(read),
+                refusal = overdue(&held, patience, limit) => Err(refusal),
+            }
+        };
+        let read = match is_http2 {
+            true => account.turns.in_time(patience, pin!(read)).await.flatten(),
+            false => read.await,
+        };
+        // Other refusals leave the client time to finish, so that it sees them.
+        let is_overloaded = read.as_ref().is_err_and(|it| it.refusal.is_some());
+        (is_http2 && is_overloaded).then(|| self.body.decline());
+        Ok((read??, held()))
     }
 
-    pub async fn read(
-        &mut self,
-        room: &mut Reservation,
-        limit: Duration,
-    ) -> Result<Bytes, ApiError> {
+    async fn read(&mut self, room: &mut Reservation) -> Result<Bytes, ApiError> {
         if let Some(body) = self.replacement.take() {
             return room.hold(footprint(body.len())).map(|()| body);
         }
-        let read = async {
-            let encoding = self.encoding.map_err(|Unsupported| unsupported())?;
-            let sent = self.collect(room).await?;
-            match encoding {
-                // Boxed, so that other requests carry no room for it.
-                Some(encoding) => Box::pin(decompress(encoding, sent, self.most_bytes, room)).await,
-                None => Ok(sent),
-            }
-        };
-        tokio::time::timeout(limit, read).await.unwrap_or_else(|_| {
-            let message = format!("the request body could not be read within {limit:?}");
-            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
-        })
+        let encoding = self.encoding.map_err(|Unsupported| unsupported())?;
+        let sent = self.collect(room).await?;
+        match encoding {
+            // Boxed, so that other requests carry no room for it.
+            Some(encoding) => Box::pin(decompress(encoding, sent, self.most_bytes, room)).await,
+            None => Ok(sent),
+        }
     }
 
     async fn collect(&mut self, room: &mut Reservation) -> Result<Bytes, ApiError> {
@@ -183,6 +201,22 @@ impl Upload {
         }
         self.is_read = true;
         gathered.join(room).await
+    }
+}
+
+/// The refusal of a body that is late. Time for which the router has `held` it back is on the request's
+/// clock, and all other time counts towards its client's `limit`.
+async fn overdue(held: impl Fn() -> Duration, patience: Patience, limit: Duration) -> ApiError {
+    let began = Instant::now();
+    let left = (DEADLINE + patience.extra).saturating_sub(began - patience.since);
+    loop {
+        let held = held();
+        let Some(routers) = left.checked_sub(held) else { return RefusalKind::Tokenising.into() };
+        let Some(clients) = (limit + held).checked_sub(began.elapsed()) else {
+            let message = format!("the request body could not be read within {limit:?}");
+            return ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message);
+        };
+        tokio::time::sleep(routers.min(clients).max(LOOK_AGAIN)).await;
     }
 }
 
@@ -290,4 +324,31 @@ pub fn too_large(most_bytes: usize) -> ApiError {
     ApiError::too_large(format!(
         "the request body is over the limit of {mib} MiB ({most_bytes} bytes)"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The status and the seconds after which a body is given up, if the router holds it back for this
+    /// part of the time, once it has stood in line for 2 s.
+    async fn given_up(part: f64, extra_s: u64) -> (u16, u64) {
+        let patience = Patience { extra: Duration::from_secs(extra_s), ..Patience::usual() };
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let began = Instant::now();
+        let held = || began.elapsed().mul_f64(part);
+        let error = overdue(held, patience, Duration::from_secs(60)).await;
+        (
+            error.response(crate::error::Dialect::OpenAi).status().as_u16(),
+            patience.since.elapsed().as_secs(),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_routers_delay_ends_in_a_429_at_the_deadline_and_only_the_clients_in_a_408() {
+        assert_eq!(given_up(1.0, 0).await, (429, 9));
+        assert_eq!(given_up(1.0, 590).await, (429, 599));
+        assert_eq!(given_up(0.0, 0).await, (408, 62));
+        assert_eq!(given_up(0.5, 590).await, (408, 122));
+    }
 }

@@ -67,6 +67,7 @@ pub struct Shared {
     write_time: Duration,
     /// The bytes in frames of data that the client has taken.
     carried: AtomicUsize,
+    behind: Mutex<Behind>,
     /// A stream's task outlasts a reset until it next runs.
     tasks: AtomicUsize,
     /// The responses under way that are not [`Claimed`].
@@ -76,6 +77,23 @@ pub struct Shared {
     /// The last read found nothing.
     is_emptied: AtomicBool,
     is_flushed: AtomicBool,
+}
+
+/// The time for which a connection has had more to read, and has waited for its next turn.
+#[derive(Default)]
+struct Behind {
+    earlier: Duration,
+    since: Option<Instant>,
+}
+
+impl Behind {
+    fn total(&self) -> Duration {
+        self.earlier + self.since.map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
+    fn set(&mut self, is_behind: bool) {
+        *self = Self { earlier: self.total(), since: is_behind.then(Instant::now) };
+    }
 }
 
 impl Shared {
@@ -91,6 +109,7 @@ impl Shared {
             places,
             write_time,
             carried: 0.into(),
+            behind: Mutex::default(),
             tasks: 0.into(),
             unclaimed: 0.into(),
             is_unwanted: false.into(),
@@ -101,6 +120,10 @@ impl Shared {
 
     fn is_crowded(&self) -> bool {
         self.tasks.load(Relaxed) >= 2 * STREAMS
+    }
+
+    fn time_behind(&self) -> Duration {
+        self.behind.lock().total()
     }
 
     pub fn is_unwanted(&self) -> bool {
@@ -228,6 +251,7 @@ where
     fn poll_read(&mut self, cx: &mut Context<'_>, scratch: &mut [u8]) -> Poll<io::Result<()>> {
         let (mut turn, earlier) = (TURN_BYTES, std::mem::take(&mut self.unread));
         self.shared.is_emptied.store(false, Relaxed);
+        self.shared.behind.lock().set(false);
         self.take_in(&earlier, &mut turn);
         while turn > 0 && self.may_read() {
             let mut buffer = ReadBuf::new(scratch);
@@ -241,6 +265,7 @@ where
         }
         // Otherwise a write lets it go on.
         if turn == 0 {
+            self.shared.behind.lock().set(true);
             cx.waker().wake_by_ref();
         }
         Poll::Pending

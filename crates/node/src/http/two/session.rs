@@ -1,5 +1,6 @@
 //! The state of an HTTP/2 connection, which its task and those of its streams share. It does no I/O.
 
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use super::uploads::{Uploads, WINDOW_BYTES};
 use crate::http::connections::Delivery;
 use crate::http::inbound::CutShort;
 use crate::http::{BUFFER_BYTES, CLIENTS_STREAMS};
+use crate::share::{Share, Shortfall};
 
 /// Requests in flight on one connection.
 pub const STREAMS: usize = 256;
@@ -25,7 +27,7 @@ pub const STREAMS: usize = 256;
 const ROUND_BYTES: usize = 1024;
 /// What a stream may send before its body is asked for, while the router is busy. All streams together
 /// then leave half of the connection's window to the bodies that are wanted.
-const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
+pub const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
 /// What it may send afterwards. No body is longer.
 const GRANT_BYTES: usize = 1 << 30;
 
@@ -395,6 +397,15 @@ impl Session {
         let polled = self.uploads.poll(id, waker);
         self.let_come(id);
         polled
+    }
+
+    pub fn count_body(&mut self, stream: u32, memory: &Arc<Share>) {
+        self.uploads.count_against(stream, memory);
+        self.uploads.repay(&mut self.output);
+    }
+
+    pub fn poll_shortfall(&mut self, stream: u32, waker: &Waker) -> Poll<Shortfall> {
+        self.uploads.poll_shortfall(stream, waker)
     }
 
     pub fn skip_body(&mut self, stream: u32) {

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::Response;
@@ -19,6 +20,7 @@ use super::places::{Claimed, OWN_PLACES};
 use super::{Shared, heads};
 use crate::http::LINGER;
 use crate::http::inbound::CutShort;
+use crate::share::{Share, Shortfall};
 
 /// So many requests that have had their responses may still be sent to their ends. Clients such as
 /// curl report a reset, and not the 401 or 413 that came before it.
@@ -35,6 +37,17 @@ pub struct Upload {
 impl Upload {
     pub fn poll_piece(&self, cx: &mut Context<'_>) -> Poll<Option<Result<Bytes, CutShort>>> {
         self.shared.session.lock().poll_body(self.stream, cx.waker())
+    }
+
+    pub async fn count_against(&self, memory: &Arc<Share>) -> Shortfall {
+        let session = &self.shared.session;
+        session.lock().count_body(self.stream, memory);
+        poll_fn(|cx| session.lock().poll_shortfall(self.stream, cx.waker())).await
+    }
+
+    pub fn held_back(&self) -> impl Fn() -> Duration + use<> {
+        let (shared, before) = (self.shared.clone(), self.shared.time_behind());
+        move || shared.time_behind() - before
     }
 
     pub fn skip(&self) {

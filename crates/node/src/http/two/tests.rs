@@ -17,6 +17,7 @@ use super::frames::*;
 use super::heads::Head;
 use super::uploads::WINDOW_BYTES;
 use super::*;
+use crate::share::{Budget, Shortfall};
 
 /// The fewest streams that show a gateway.
 const CROWD: usize = crate::http::CLIENTS_STREAMS + 1;
@@ -415,6 +416,69 @@ async fn bodies_that_nobody_has_asked_for_hold_up_no_other_at_a_busy_router() {
         let (response, _body) = send(post(Some(131_000)), 131_000).await;
         assert_eq!(timeout(MOMENT, response).await.is_ok(), is_busy);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_body_holds_memory_and_no_window_and_stays_whole_if_it_does_not_fit() {
+    const BYTES: usize = 700_000;
+    for length in [Some(BYTES), None] {
+        let (budget, shortfalls) = (Budget::new(8 << 20), Arc::new(Mutex::new(Vec::new())));
+        let (memory, seen) = (budget.share(), shortfalls.clone());
+        let socket = served(1 << 16, false, move |request: Request<Inbound>| {
+            let (memory, seen) = (memory.clone(), seen.clone());
+            async move {
+                if request.headers().contains_key("in-line") {
+                    let waited = request.body().meanwhile(&memory, sleep(50 * MOMENT)).await;
+                    seen.lock().extend(waited.err());
+                }
+                echo(request).await
+            }
+        });
+        let mut sender = client(socket, [1 << 20, 1 << 30]).await;
+        let mut send = |request: hyper::http::request::Builder| {
+            let (response, mut body) =
+                sender.send_request(request.body(()).unwrap(), false).unwrap();
+            body.send_data(vec![7; BYTES].into(), true).unwrap();
+            async {
+                assert!(read_all(response.await.unwrap().body_mut()).await.unwrap() == [7; BYTES])
+            }
+        };
+        let waiting = Vec::from_iter((0..16).map(|_| send(post(length).header("in-line", "yes"))));
+        sleep(MOMENT).await;
+        timeout(MOMENT, send(post(length))).await.unwrap();
+        assert!(budget.share().take(4 << 20).is_err());
+        join_all(waiting).await;
+        let shortfalls = shortfalls.lock();
+        assert!((6..16).contains(&shortfalls.len()), "{shortfalls:?}");
+        assert!(shortfalls.iter().all(|&it| it == Shortfall::ForNow));
+        assert!(budget.share().take(7 << 20).is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_is_held_back_while_its_connection_waits_for_a_turn_and_not_while_its_client_pauses()
+{
+    let ((near, mut far), (clocks, mut clock)) =
+        (duplex(2 << 20), tokio::sync::mpsc::unbounded_channel());
+    let shared = Shared::new(Connection::detached(), Places::new().into(), 300 * MOMENT);
+    let mut protocol = Protocol::new(near, shared, move |request: Request<Inbound>| {
+        _ = clocks.send(request.body().held_back());
+        echo(request)
+    });
+    let mut turn = async |bytes: &[u8]| {
+        far.write_all(bytes).await.unwrap();
+        _ = protocol.poll(&mut Context::from_waker(Waker::noop()));
+        sleep(MOMENT).await;
+    };
+    turn(&[PREFACE, &frame(HEADERS, END_HEADERS, 1, POST)].concat()).await;
+    let held_back = clock.recv().await.unwrap();
+    turn(&frame(DATA, 0, 1, &[0; 1000])).await;
+    assert_eq!(held_back(), Duration::ZERO);
+    turn(&frame(DATA, 0, 1, &vec![0; TURN_BYTES / 4]).repeat(10)).await;
+    for _ in 0..5 {
+        turn(&[]).await;
+    }
+    assert_eq!(held_back(), 2 * MOMENT);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,10 @@
 //! The bodies that are coming on one connection, and its window for them.
 //!
-//! Bytes that their handler is waiting for, or that nobody wants, give their part of the window back
-//! at once. Any others keep it until they are asked for, so it bounds what no request has counted.
+//! Bytes that their handler is waiting for or has counted, or that nobody wants, give their part of the
+//! window back at once. Any others keep it, so it bounds what no request has counted. A handler that
+//! has to wait therefore counts its body, or it would keep all other bodies out.
 
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -10,7 +12,9 @@ use foldhash::HashMap;
 use h2::Reason;
 
 use super::output::Output;
+use super::session::NARROW_BYTES;
 use crate::http::inbound::CutShort;
+use crate::share::{Room, Share, Shortfall};
 
 pub const WINDOW_BYTES: usize = 1 << 20;
 /// A body that is declared to be no longer is gathered whole, in a buffer of its size.
@@ -36,8 +40,27 @@ struct Upload {
     held: usize,
     ahead: usize,
     waiter: Option<Waker>,
+    counted: Option<Counted>,
     is_skipped: bool,
     end: Option<Result<(), CutShort>>,
+}
+
+/// The memory of a body whose request is waiting.
+struct Counted {
+    room: Result<Room, Shortfall>,
+    task: Waker,
+}
+
+impl Upload {
+    /// Says whether all that it holds is counted.
+    fn count(&mut self) -> bool {
+        let Some(Counted { room, task }) = &mut self.counted else { return false };
+        if let Ok(Err(shortfall)) = room.as_mut().map(|it| it.resize(self.bytes.capacity())) {
+            *room = Err(shortfall);
+            task.wake_by_ref();
+        }
+        room.is_ok()
+    }
 }
 
 impl Uploads {
@@ -60,18 +83,21 @@ impl Uploads {
     /// Keeps bytes that have been [counted](Self::debit), if they are wanted.
     pub fn add(&mut self, stream: u32, bytes: &[u8]) {
         let Some(upload) = self.open.get_mut(&stream).filter(|it| !it.is_skipped) else { return };
-        if upload.waiter.is_none() {
-            upload.held += bytes.len();
-            self.owed -= bytes.len();
-        }
         if let Some(whole) = upload.whole.filter(|&it| upload.bytes.capacity() < it) {
-            let ahead = if upload.waiter.is_some() { 0 } else { whole };
+            // A narrow window brings too little to be worth the whole buffer.
+            let is_coming = upload.bytes.len() + bytes.len() > NARROW_BYTES;
+            let is_paid = upload.waiter.is_some() || upload.counted.is_some() && is_coming;
+            let ahead = if is_paid { 0 } else { whole };
             if self.ahead + ahead <= WINDOW_BYTES {
                 upload.bytes.reserve_exact(whole - upload.bytes.len());
                 (upload.ahead, self.ahead) = (ahead, self.ahead + ahead);
             }
         }
         upload.bytes.extend_from_slice(bytes);
+        if upload.waiter.is_none() && !upload.count() {
+            upload.held += bytes.len();
+            self.owed -= bytes.len();
+        }
         upload.waiter.take_if(|_| upload.whole.is_none()).into_iter().for_each(Waker::wake);
     }
 
@@ -101,6 +127,27 @@ impl Uploads {
         }
     }
 
+    /// From now on its bytes count against `memory`, until it is asked for.
+    pub fn count_against(&mut self, stream: u32, memory: &Arc<Share>) {
+        let Some(upload) = self.open.get_mut(&stream) else { return };
+        upload.counted = None;
+        let room = memory.take(upload.bytes.capacity());
+        if room.is_ok() {
+            self.owed += std::mem::take(&mut upload.held);
+        }
+        upload.counted = Some(Counted { room, task: Waker::noop().clone() });
+    }
+
+    /// It is ready if they did not fit. The body stays whole, and holds the window again.
+    pub fn poll_shortfall(&mut self, stream: u32, waker: &Waker) -> Poll<Shortfall> {
+        match self.open.get_mut(&stream).and_then(|it| it.counted.as_mut()) {
+            Some(Counted { room: Err(shortfall), .. }) => return Poll::Ready(*shortfall),
+            Some(Counted { task, .. }) => task.clone_from(waker),
+            None => {}
+        }
+        Poll::Pending
+    }
+
     /// From now on only the body's end is of interest.
     pub fn skip(&mut self, stream: u32) {
         if let Some(upload) = self.release(stream) {
@@ -117,6 +164,7 @@ impl Uploads {
         let upload = self.open.get_mut(&stream)?;
         self.owed += std::mem::take(&mut upload.held);
         self.ahead -= std::mem::take(&mut upload.ahead);
+        upload.counted = None;
         Some(upload)
     }
 
