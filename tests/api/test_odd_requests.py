@@ -100,3 +100,16 @@ def test_an_odd_head_cuts_no_other_clients_stream_behind_haproxy(haproxy, pool):
     statuses = [status_with(it) for it in ("\x1b[1m", "a" * 35_000, "a" * 140_000, "plain")]
     assert answer.result().is_whole
     assert statuses == [400, 431, 431, 200]
+
+
+def test_many_reasoning_items_after_a_long_one_are_answered(router):
+    """Joining each to all before it would copy 500 GB."""
+    long = {"type": "reasoning", "content": [{"type": "reasoning_text", "text": "x" * 8_000_000}]}
+    items = [
+        {"role": "user", "content": "Hello"},
+        {"type": "function_call", "call_id": "c", "name": "f", "arguments": "{}"},
+        long,
+        *[{"type": "reasoning", "encrypted_content": "cXVpbGxwYXRoYQ=="}] * 62_500,
+        {"type": "function_call_output", "call_id": "c", "output": "done"},
+    ]
+    assert ask(router, path="/v1/responses", input=items, max_output_tokens=1).status == 200

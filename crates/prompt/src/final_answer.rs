@@ -4,7 +4,7 @@
 //! no call is possible. They can all force a call, though, so the final text becomes one more
 //! function's arguments, and the model must call that function or another.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use minijinja::Value;
@@ -13,7 +13,6 @@ use serde_json::value::RawValue;
 use crate::Body;
 use crate::body::Input;
 use crate::chat::{Chat, Tool};
-use crate::dialect::name_of;
 use crate::error::Fault;
 use crate::formats::Translation;
 use crate::json::{self, Record, list, read, typed};
@@ -111,11 +110,12 @@ pub(crate) fn schema_of(format: &Record) -> Option<Record> {
 
 pub(crate) fn function(chat: &Chat, given: &Record) -> Result<(FinalAnswer, Tool), Fault> {
     let schema = given.read("schema", read::object)?.cloned().unwrap_or_default();
-    let taken = Vec::from_iter(chat.tools.iter().flatten().filter_map(|it| name_of(&it.function)));
-    let mut name = String::from("final_answer");
-    while taken.iter().any(|it| it.as_str() == Some(&name)) {
-        name.push('_');
-    }
+    let names = chat.tools.iter().flatten().filter_map(|it| Record::of(&it.function)?.get("name"));
+    let taken: HashSet<_> = names.filter_map(Value::as_str).collect();
+    // It stays short whatever the tools are called, since each reference of the schema may repeat it.
+    let numbered = (2..).map(|number| format!("final_answer_{number}"));
+    let mut names = ["final_answer".into(), "final_answer_".into()].into_iter().chain(numbered);
+    let name: String = names.find(|it| !taken.contains(&**it)).expect("the numbers never end");
     // Many models write each argument between tags, which can be only those that are named.
     let has_arguments = schema.get("type").and_then(Value::as_str) == Some("object")
         && schema.get("properties").and_then(Record::of).is_some_and(|it| !it.fields().is_empty());

@@ -362,7 +362,8 @@ fn one_call_a_message(chat: &mut Chat) {
         let results = Vec::from_iter(from_fn(|| given.next_if(|it| it.is("tool"))));
         let ids = results.iter().map(|result| result.tool_call_id.as_deref());
         let places: HashMap<_, _> = ids.zip(0..).collect();
-        calls.sort_by_key(|call| places.get(&Some(&*call.id)).copied().unwrap_or(usize::MAX));
+        calls
+            .sort_by_cached_key(|call| places.get(&Some(&*call.id)).copied().unwrap_or(usize::MAX));
         let (mut first, mut results) = (Some(message), results.into_iter());
         for call in calls {
             let caller =

@@ -139,6 +139,29 @@ fn text_after_a_call_does_not_part_it_from_its_result() {
 }
 
 #[test]
+fn reasoning_after_a_call_joins_that_of_its_own_answer() {
+    let thought =
+        |text| json!({"type": "reasoning", "content": [{"type": "reasoning_text", "text": text}]});
+    let step = |[one, two, three]: [&'static str; 3]| {
+        [thought(one), call("{}"), thought(two), thought(three), output()]
+    };
+    let input = [&[said("user", "a")][..], &step(["b", "c", "d"]), &step(["e", "f", "g"])].concat();
+    let sent = engine_json(&parse(Kind::Responses, &json!({"input": input})));
+    assert_eq!(sent["messages"][1]["reasoning_content"], "bcd");
+    assert_eq!(sent["messages"][3]["reasoning_content"], "efg");
+}
+
+#[test]
+fn the_final_answers_name_stays_short_whatever_the_tools_are_called() {
+    let name = |length| format!("final_answer{}", "_".repeat(length));
+    let tools = Vec::from_iter((0..200).map(|it| json!({"type": "function", "name": name(it)})));
+    let text = json!({"format": {"type": "json_object"}});
+    let request = json!({"input": "a", "tools": tools, "text": text});
+    let sent = engine_json(&parse(Kind::Responses, &request));
+    assert_eq!(sent["tools"][200]["function"]["name"], "final_answer_2");
+}
+
+#[test]
 fn text_after_a_result_joins_it_if_the_template_wants_an_answer_first() {
     let strict = "{% for m in messages %}{% if not loop.first and m.role == 'user' and \
         loop.previtem.role == 'tool' %}{{ raise_exception('no') }}{% endif %}{% endfor %}";

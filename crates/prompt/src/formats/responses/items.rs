@@ -24,13 +24,15 @@ pub(super) struct Reader<'a> {
     pub format: Option<Record>,
     /// Whether the last item is an answer that the model is to go on with.
     pub is_unfinished: bool,
+    /// What later items add to an answer's reasoning, with that answer's place. It is joined once.
+    thoughts: Vec<(usize, Text)>,
     parser: &'a mut Parser,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(parser: &'a mut Parser) -> Self {
-        let (conversation, tools) = Default::default();
-        Self { conversation, tools, effort: None, format: None, is_unfinished: false, parser }
+        let (conversation, tools, effort, format, thoughts) = Default::default();
+        Self { conversation, tools, effort, format, is_unfinished: false, thoughts, parser }
     }
 
     pub fn input(&mut self, input: &Value) -> Read<()> {
@@ -44,6 +46,10 @@ impl<'a> Reader<'a> {
                 })?
             }
             _ => return Err(read::expected("a string or a list of items", input)),
+        }
+        for later in self.thoughts.chunk_by(|one, next| one.0 == next.0) {
+            let first = &mut self.conversation.messages[later[0].0].reasoning;
+            *first = Some(Text::join(first.iter().chain(later.iter().map(|it| &it.1)), ""));
         }
         match self.conversation.messages.is_empty() && self.conversation.instructions.is_empty() {
             true => Err(Fault::new("must not be empty")),
@@ -153,8 +159,11 @@ impl<'a> Reader<'a> {
         let packed = || Some(vec![unpack_reasoning(item.get("encrypted_content")?.as_str()?)?]);
         if let Some(texts) = texts("content")?.or_else(packed).or(texts("summary")?) {
             let answer = self.answer(|it| it.reasoning.is_none() || !it.calls.is_empty());
-            let (earlier, text) = (answer.reasoning.take(), Text::join(&texts, "\n\n"));
-            answer.reasoning = Some(Text::join(earlier.iter().chain([&text]), ""));
+            let text = Text::join(&texts, "\n\n");
+            match answer.reasoning {
+                None => answer.reasoning = Some(text),
+                Some(_) => self.thoughts.push((self.conversation.messages.len() - 1, text)),
+            }
         }
         Ok(())
     }
