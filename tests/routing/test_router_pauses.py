@@ -9,6 +9,7 @@ import pytest
 from clients import prompt_of
 from cluster import eventually
 from fleet import ask, metric, promise
+from http2 import connected
 
 
 @pytest.mark.parametrize("kind", ["long prompt", "engine's unstreamed answer"])
@@ -86,14 +87,8 @@ def test_only_a_request_that_was_sent_during_a_pause_has_waited_through_it(nodes
 
 
 def test_an_old_http2_connection_tells_requests_from_during_a_pause_and_after_it(nodes, pool):
-    """The same, but both are sent on one connection from before the pause."""
-
-    def refused_after(seed):
-        sent = time.monotonic()
-        response = client.post("/v1/completions", json={"prompt": prompt_of(seed, 5_000)})
-        assert response.status_code == 429
-        return time.monotonic() - sent
-
+    """The same, but both are sent on one connection from before the pause. One thread reads it:
+    in `httpx`, a thread can miss its response for as long as another waits for its own."""
     router = nodes.router()
     nodes.worker("--blocks-per-worker", 1_000, "--decode-tokens-per-s", 1)
     nodes.ready()
@@ -101,17 +96,19 @@ def test_an_old_http2_connection_tells_requests_from_during_a_pause_and_after_it
     note = {"stream": True, "on_event": lambda it: seen.append(it) or done}
     pool.submit(ask, router, prompt_of(0, 15_000), max_tokens=60, **note)
     eventually(lambda: seen, "a token")
-    manner = {"http1": False, "http2": True, "timeout": 60, "trust_env": False}
-    with httpx2.Client(base_url=router.url, **manner) as client:
-        assert client.get("/v1/models").status_code == 200
+    with connected(router) as client:
+        client.finish(before := client.post({"prompt": "a"}, path="/tokenize"))
+        assert before.status == 200
         with router.paused():
             time.sleep(0.5)
-            during = pool.submit(refused_after, 1)
+            during = client.post({"prompt": prompt_of(1, 5_000)})
             time.sleep(1.4)
         time.sleep(0.3)
-        after = refused_after(2)
-        done.append(True)
-        assert during.result() < 10 and after > 8.5
+        after = client.post({"prompt": prompt_of(2, 5_000)})
+        client.finish(during, after)
+    done.append(True)
+    assert (during.status, after.status) == (429, 429)
+    assert during.ended < 10 and after.ended > 8.5
 
 
 def test_an_engines_finished_stream_outlasts_a_second_pause_of_its_router(nodes, pool):
