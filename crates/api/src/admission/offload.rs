@@ -211,7 +211,7 @@ impl Turns {
     }
 
     /// Gives up the `intake` of a flood's request that takes too long. Its body may be stuck behind
-    /// the others on its connection, and no deadline runs until that has come.
+    /// the others on its connection, and only a part of that wait is on its clock.
     pub async fn in_time<T>(
         &self,
         patience: Patience,

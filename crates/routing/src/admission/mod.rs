@@ -336,6 +336,12 @@ impl Ticket {
         })
     }
 
+    /// How many of its tenant's requests are before it in line.
+    pub fn own_ahead(&self) -> usize {
+        let State { entries, line, .. } = &*self.door.0.lock();
+        entries[self.key].held.map_or(0, |held| line.own_ahead(held))
+    }
+
     /// Whether an overload sheds a request that has left the door, and still waits for a seat.
     pub fn is_shed_unseated(&self, now: Time) -> bool {
         let State { entries, line, .. } = &*self.door.0.lock();

@@ -23,6 +23,9 @@ const WORKER_GRACE: Duration = Duration::from_secs(1);
 /// The pause before looking for a worker again. An accepted answer takes the shortest, or new
 /// requests would reach a returning worker before it.
 const PAUSE_S: [f32; 2] = [0.05, 0.25];
+/// A request in a backlog pauses for this long for each of its tenant's that is before it, so searching
+/// falls to the front of the line. It still looks in time, unless the line moves faster than that.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 /// How long an order may wait for its worker's link before another worker is considered.
 const LINK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -210,8 +213,14 @@ impl Request {
             Obstacle::Workers { .. } if !is_new => 0.0,
             _ => f32::MAX,
         };
+        let mut pause = Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
+        // Any other may be shed, and must ask about that as often wherever it stands.
+        if is_new && !self.demands.extra_wait.is_zero() {
+            let behind = BACKLOG_PAUSE * ticket.own_ahead() as u32;
+            pause = pause.max(behind.min((self.deadline() - now) / 4));
+        }
         self.obstacle = Some(obstacle);
-        self.retry_at = now + Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
+        self.retry_at = now + pause;
         None
     }
 

@@ -38,3 +38,24 @@ fn room_that_the_first_in_line_cannot_use_goes_back_to_its_finder_at_once() {
     assert!(matches!(first, Action::Wait) && finder.is_called(Waker::noop()));
     assert!(matches!(finder.step(Cue::Timer, &mut rig.router), Action::Start(_)));
 }
+
+#[test]
+fn a_backlog_leaves_the_searching_to_its_front() {
+    let mut rig = Rig::new(1).with_prompt(160);
+    let mut backlog = Vec::from_iter((0..4000).map(|_| request(rig.router.now, 600 * SECOND)));
+    let mut looks = vec![0; backlog.len()];
+    while rig.router.now < Time::ZERO + 10 * SECOND {
+        rig.router.now += SECOND / 20;
+        rig.report_now(&full());
+        let is_settled = rig.router.now > Time::ZERO + 2 * SECOND;
+        for (request, looks) in backlog.iter_mut().zip(&mut looks) {
+            if request.wake_at() <= rig.router.now {
+                assert!(matches!(request.step(Cue::Timer, &mut rig.router), Action::Wait));
+                *looks += usize::from(is_settled);
+            }
+        }
+    }
+    // Four looks a second for each would be 128,000.
+    assert!(looks.iter().sum::<usize>() < 24_000, "{}", looks.iter().sum::<usize>());
+    assert!(looks[..100].iter().all(|&it| it >= 25) && looks.iter().all(|&it| it >= 1));
+}

@@ -58,6 +58,8 @@ struct Waiter {
     since: Time,
     /// The work before it at the last ranking.
     ahead: f32,
+    /// The requests of its own tenant that were before it then.
+    own_ahead: usize,
     /// Its tenant then had only a [`MINOR`] part in the line.
     is_minor: bool,
 }
@@ -217,8 +219,8 @@ impl Line {
         let queued = account.queued[..=kind].iter().sum();
         account.queued[kind] += ask.charge();
         let place = self.places(now, ask.tenant)(&ask, queued, now, self.waiters.vacant_key());
-        let key =
-            self.waiters.insert(Waiter { ask, place, since: now, ahead: 0.0, is_minor: false });
+        let waiter = Waiter { ask, place, since: now, ahead: 0.0, own_ahead: 0, is_minor: false };
+        let key = self.waiters.insert(waiter);
         self.order.insert(place);
         self.rank(now);
         key
@@ -265,6 +267,10 @@ impl Line {
     /// The line is being held up on purpose, which says nothing of the load.
     pub(super) fn note_stopped(&mut self, now: Time, was_cut_off: bool) {
         self.pressures.iter_mut().for_each(|it| it.overload.note_stopped(now, was_cut_off));
+    }
+
+    pub(super) fn own_ahead(&self, key: usize) -> usize {
+        self.waiters[key].own_ahead
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -356,7 +362,8 @@ impl Line {
             let Ask { tenant, weight, .. } = own[0].1.ask;
             let shed = SHED_COUNTS_S * self.usage.account(now, tenant).shed.share(now);
             let (place, mut queued, mut dearest) = (self.places(now, tenant), 0.0, 0.0_f32);
-            for (key, waiter) in own.iter_mut() {
+            for (own_ahead, (key, waiter)) in own.iter_mut().enumerate() {
+                waiter.own_ahead = own_ahead;
                 waiter.place = place(&waiter.ask, queued, waiter.since, *key);
                 (queued, dearest) =
                     (queued + waiter.ask.charge(), dearest.max(waiter.ask.charge()));
