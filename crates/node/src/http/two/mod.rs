@@ -7,7 +7,9 @@
 
 mod frames;
 mod heads;
+mod hpack;
 mod output;
+mod patience;
 mod places;
 mod session;
 mod stream;
@@ -21,7 +23,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,7 +39,8 @@ pub use self::places::{Claimed, Places};
 use self::session::{Opened, STREAMS, Session};
 use self::stream::Responder;
 pub use self::stream::Upload;
-use super::{Direct, Inbound, Outlet};
+use super::connections::Delivery;
+use super::{Connection, Direct, Inbound, Outlet};
 use crate::cores::{self, Seat};
 use crate::lateness;
 
@@ -59,8 +62,12 @@ pub struct Shared {
     session: Mutex<Session>,
     /// That of the connection's task.
     seat: Option<Seat<'static>>,
+    connection: Arc<Connection>,
     places: Arc<Places>,
     write_time: Duration,
+    /// The bytes in frames of data that the client has taken.
+    carried: AtomicUsize,
+    behind: Mutex<Behind>,
     /// A stream's task outlasts a reset until it next runs.
     tasks: AtomicUsize,
     /// The responses under way that are not [`Claimed`].
@@ -72,13 +79,37 @@ pub struct Shared {
     is_flushed: AtomicBool,
 }
 
+/// The time for which a connection has had more to read, and has waited for its next turn.
+#[derive(Default)]
+struct Behind {
+    earlier: Duration,
+    since: Option<Instant>,
+}
+
+impl Behind {
+    fn total(&self) -> Duration {
+        self.earlier + self.since.map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
+    fn set(&mut self, is_behind: bool) {
+        *self = Self { earlier: self.total(), since: is_behind.then(Instant::now) };
+    }
+}
+
 impl Shared {
-    pub fn new(places: Arc<Places>, write_time: Duration) -> Arc<Self> {
+    pub fn new(
+        connection: Arc<Connection>,
+        places: Arc<Places>,
+        write_time: Duration,
+    ) -> Arc<Self> {
         Arc::new(Self {
             session: Session::new().into(),
             seat: cores::seat(),
+            connection,
             places,
             write_time,
+            carried: 0.into(),
+            behind: Mutex::default(),
             tasks: 0.into(),
             unclaimed: 0.into(),
             is_unwanted: false.into(),
@@ -89,6 +120,10 @@ impl Shared {
 
     fn is_crowded(&self) -> bool {
         self.tasks.load(Relaxed) >= 2 * STREAMS
+    }
+
+    fn time_behind(&self) -> Duration {
+        self.behind.lock().total()
     }
 
     pub fn is_unwanted(&self) -> bool {
@@ -104,6 +139,11 @@ impl Shared {
     pub fn owes_client(&self) -> bool {
         let session = self.session.lock();
         !self.is_flushed.load(Relaxed) || session.output.len() > 0 || session.owes_reply()
+    }
+
+    /// That of the response which ended last, once it has all been written.
+    pub(super) fn take_written_delivery(&self) -> Option<Delivery> {
+        self.session.lock().output.take_written_delivery()
     }
 
     pub fn newest_stream(&self) -> u32 {
@@ -132,6 +172,10 @@ impl Direct for Shared {
         }
         is_sent
     }
+
+    fn poll_written(&self, stream: u32, waker: &Waker) -> Poll<()> {
+        self.session.lock().poll_written(stream, waker)
+    }
 }
 
 /// Cancels its streams when it is dropped.
@@ -144,6 +188,8 @@ pub struct Protocol<S, H> {
     unread: Vec<u8>,
     writing: Vec<u8>,
     written: usize,
+    /// So many of those bytes are data, and have yet to count as [carried](Shared::carried).
+    unwritten_data: usize,
     busy_at: Option<Instant>,
     /// The client has broken the protocol, and is only told so.
     is_broken: bool,
@@ -157,9 +203,18 @@ where
     B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
 {
     pub fn new(socket: S, shared: Arc<Shared>, handle: H) -> Self {
-        let (unread, writing, written, busy_at, is_broken) = Default::default();
-        let reader = Reader::new();
-        Self { socket, handle, shared, reader, unread, writing, written, busy_at, is_broken }
+        Self {
+            socket,
+            handle,
+            shared,
+            reader: Reader::new(),
+            unread: Vec::new(),
+            writing: Vec::new(),
+            written: 0,
+            unwritten_data: 0,
+            busy_at: None,
+            is_broken: false,
+        }
     }
 
     /// Tells the client to send no more requests.
@@ -196,6 +251,7 @@ where
     fn poll_read(&mut self, cx: &mut Context<'_>, scratch: &mut [u8]) -> Poll<io::Result<()>> {
         let (mut turn, earlier) = (TURN_BYTES, std::mem::take(&mut self.unread));
         self.shared.is_emptied.store(false, Relaxed);
+        self.shared.behind.lock().set(false);
         self.take_in(&earlier, &mut turn);
         while turn > 0 && self.may_read() {
             let mut buffer = ReadBuf::new(scratch);
@@ -209,6 +265,7 @@ where
         }
         // Otherwise a write lets it go on.
         if turn == 0 {
+            self.shared.behind.lock().set(true);
             cx.waker().wake_by_ref();
         }
         Poll::Pending
@@ -268,13 +325,19 @@ where
                     Pin::new(&mut self.socket).poll_write(cx, &self.writing[self.written..])
                 )? {
                     0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    bytes => self.written += bytes,
+                    bytes => {
+                        let data = bytes.min(self.unwritten_data);
+                        self.shared.carried.fetch_add(data, Relaxed);
+                        self.unwritten_data -= data;
+                        self.written += bytes;
+                    }
                 }
             }
             ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
             let has_written = std::mem::take(&mut self.written) > 0;
             self.writing.clear();
             let session = &mut *self.shared.session.lock();
+            session.output.note_written();
             if session.output.len() == 0 {
                 if session.shrink_if_idle() {
                     self.writing = Vec::new();
@@ -292,7 +355,7 @@ where
                 return Poll::Pending;
             }
             self.shared.is_flushed.store(false, Relaxed);
-            session.output.swap(&mut self.writing);
+            self.unwritten_data = session.output.swap(&mut self.writing);
             session.unblock();
         }
     }

@@ -14,11 +14,14 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{sleep, timeout};
 
 use super::frames::*;
+use super::heads::Head;
 use super::uploads::WINDOW_BYTES;
 use super::*;
+use crate::share::{Budget, Shortfall};
 
 /// The fewest streams that show a gateway.
 const CROWD: usize = crate::http::CLIENTS_STREAMS + 1;
+const PRIORITY: u8 = 2;
 const MOMENT: Duration = Duration::from_millis(100);
 /// A POST to `/` over HTTP.
 const POST: &[u8] = b"\x83\x86\x84";
@@ -50,7 +53,7 @@ where
     B: Body<Data = Bytes, Error = Infallible> + Send + Unpin + 'static,
 {
     let (near, far) = duplex(socket_bytes);
-    let shared = Shared::new(Places::new().into(), Duration::from_secs(30));
+    let shared = Shared::new(Connection::detached(), Places::new().into(), Duration::from_secs(30));
     let mut protocol = Protocol::new(near, shared, handle);
     protocol.busy_at = is_busy.then(|| Instant::now() + Duration::from_secs(3600));
     tokio::spawn(poll_fn(move |cx| protocol.poll(cx)));
@@ -172,6 +175,7 @@ fn script() -> impl Strategy<Value = Vec<u8>> {
 enum Read {
     /// Its stream, its bytes, what it takes of the windows, and whether it is the last.
     Data(u32, Vec<u8>, usize, bool),
+    Head(Box<Head>),
     Other(Box<Frame>),
     Malformed(u32),
     Broken,
@@ -191,6 +195,27 @@ fn push(all: &mut Vec<Read>, read: Read) {
     }
 }
 
+fn read_head(head: Box<Head>) -> Read {
+    if head.is_malformed { Read::Malformed(head.stream) } else { Read::Head(head) }
+}
+
+fn head_of(frame: h2::frame::Headers) -> Box<Head> {
+    let mut head = Head::new(frame.stream_id().into(), frame.is_end_stream());
+    let (pseudo, fields) = frame.into_parts();
+    let pseudo = [
+        (":method", pseudo.method.as_ref().map(Method::as_str)),
+        (":scheme", pseudo.scheme.as_deref()),
+        (":authority", pseudo.authority.as_deref()),
+        (":path", pseudo.path.as_deref()),
+        (":status", pseudo.status.as_ref().map(|it| it.as_str())),
+    ];
+    let pseudo = pseudo.into_iter().filter_map(|(name, value)| Some((name, value?.as_bytes())));
+    for (name, value) in pseudo.chain(fields.iter().map(|it| (it.0.as_str(), it.1.as_bytes()))) {
+        head.add(Some((name.to_owned().into(), value.to_vec().into())));
+    }
+    head.into()
+}
+
 fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
     let (mut reader, mut all) = (Reader::new(), Vec::new());
     for mut bytes in [PREFACE, script].concat().chunks(cut) {
@@ -201,7 +226,7 @@ fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
                     Read::Data(stream, bytes.into(), bytes.len() + padding, ends_stream)
                 }
                 Ok(Some(Event::Other(frame))) => Read::Other(frame),
-                Ok(Some(Event::Malformed(stream))) => Read::Malformed(stream),
+                Ok(Some(Event::Head(head))) => read_head(head),
                 Err(_) => return all.into_iter().chain([Read::Broken]).collect(),
             };
             push(&mut all, read);
@@ -210,11 +235,12 @@ fn read_by_us(script: &[u8], cut: usize) -> Vec<Read> {
     all
 }
 
-/// The same, for as many whole frames as there are. Also gives their length.
+/// The same, for as many whole frames as there are. Also gives their length. It stops before a head that
+/// the library does not read to its end.
 fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
     let mut codec =
         h2::Codec::<_, Bytes>::with_max_recv_frame_size(Feed::default(), LONGEST_READ_BYTES);
-    let (mut all, mut rest) = (Vec::new(), script);
+    let (mut all, mut rest, mut length_read) = (Vec::new(), script, 0);
     while let Some(&[a, b, c, kind, flags, ..]) = rest.first_chunk::<HEADER_BYTES>()
         && let length = u32::from_be_bytes([0, a, b, c]) as usize
         && let Some(frame) = rest.split_off(..HEADER_BYTES + length)
@@ -228,20 +254,23 @@ fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
             Ok(Frame::Data(it)) => {
                 Read::Data(it.stream_id().into(), it.payload().to_vec(), length, it.is_end_stream())
             }
+            Ok(Frame::Headers(frame)) => read_head(head_of(frame)),
+            Ok(Frame::PushPromise(_)) => Read::Broken,
             Ok(frame) => Read::Other(frame.into()),
             Err(h2::proto::Error::Reset(..)) if kind == PRIORITY => continue,
-            Err(h2::proto::Error::Reset(stream, ..)) => Read::Malformed(stream.into()),
+            Err(h2::proto::Error::Reset(stream, ..)) if flags & END_HEADERS != 0 => {
+                Read::Malformed(stream.into())
+            }
+            Err(_) if matches!(kind, HEADERS | CONTINUATION) => return (all, length_read),
             Err(_) => Read::Broken,
         };
         push(&mut all, read);
-        match all.last() {
-            Some(Read::Broken) => break,
-            // The library forgets that such a head has not ended, and lets other frames follow.
-            Some(Read::Malformed(_)) if flags & END_HEADERS == 0 => break,
-            _ => {}
+        length_read = script.len() - rest.len();
+        if all.last() == Some(&Read::Broken) {
+            break;
         }
     }
-    (all, script.len() - rest.len())
+    (all, length_read)
 }
 
 /// The heads and bodies of the requests that came whole, and how many there were of each.
@@ -390,6 +419,69 @@ async fn bodies_that_nobody_has_asked_for_hold_up_no_other_at_a_busy_router() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_waiting_body_holds_memory_and_no_window_and_stays_whole_if_it_does_not_fit() {
+    const BYTES: usize = 700_000;
+    for length in [Some(BYTES), None] {
+        let (budget, shortfalls) = (Budget::new(8 << 20), Arc::new(Mutex::new(Vec::new())));
+        let (memory, seen) = (budget.share(), shortfalls.clone());
+        let socket = served(1 << 16, false, move |request: Request<Inbound>| {
+            let (memory, seen) = (memory.clone(), seen.clone());
+            async move {
+                if request.headers().contains_key("in-line") {
+                    let waited = request.body().meanwhile(&memory, sleep(50 * MOMENT)).await;
+                    seen.lock().extend(waited.err());
+                }
+                echo(request).await
+            }
+        });
+        let mut sender = client(socket, [1 << 20, 1 << 30]).await;
+        let mut send = |request: hyper::http::request::Builder| {
+            let (response, mut body) =
+                sender.send_request(request.body(()).unwrap(), false).unwrap();
+            body.send_data(vec![7; BYTES].into(), true).unwrap();
+            async {
+                assert!(read_all(response.await.unwrap().body_mut()).await.unwrap() == [7; BYTES])
+            }
+        };
+        let waiting = Vec::from_iter((0..16).map(|_| send(post(length).header("in-line", "yes"))));
+        sleep(MOMENT).await;
+        timeout(MOMENT, send(post(length))).await.unwrap();
+        assert!(budget.share().take(4 << 20).is_err());
+        join_all(waiting).await;
+        let shortfalls = shortfalls.lock();
+        assert!((6..16).contains(&shortfalls.len()), "{shortfalls:?}");
+        assert!(shortfalls.iter().all(|&it| it == Shortfall::ForNow));
+        assert!(budget.share().take(7 << 20).is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_is_held_back_while_its_connection_waits_for_a_turn_and_not_while_its_client_pauses()
+{
+    let ((near, mut far), (clocks, mut clock)) =
+        (duplex(2 << 20), tokio::sync::mpsc::unbounded_channel());
+    let shared = Shared::new(Connection::detached(), Places::new().into(), 300 * MOMENT);
+    let mut protocol = Protocol::new(near, shared, move |request: Request<Inbound>| {
+        _ = clocks.send(request.body().held_back());
+        echo(request)
+    });
+    let mut turn = async |bytes: &[u8]| {
+        far.write_all(bytes).await.unwrap();
+        _ = protocol.poll(&mut Context::from_waker(Waker::noop()));
+        sleep(MOMENT).await;
+    };
+    turn(&[PREFACE, &frame(HEADERS, END_HEADERS, 1, POST)].concat()).await;
+    let held_back = clock.recv().await.unwrap();
+    turn(&frame(DATA, 0, 1, &[0; 1000])).await;
+    assert_eq!(held_back(), Duration::ZERO);
+    turn(&frame(DATA, 0, 1, &vec![0; TURN_BYTES / 4]).repeat(10)).await;
+    for _ in 0..5 {
+        turn(&[]).await;
+    }
+    assert_eq!(held_back(), 2 * MOMENT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_passes_the_connections_window_is_sent_away() {
     for (bytes, is_within) in [(WINDOW_BYTES, true), (WINDOW_BYTES + 1, false)] {
         let mut socket = served(4 << 20, false, async |request| {
@@ -425,6 +517,88 @@ async fn long_responses_take_turns_at_the_connections_window() {
         got[number] += length;
     }
     assert!(got.iter().all(|&it| it > 1 << 19), "{got:?}");
+}
+
+/// A link that carries so many bytes a second to its client.
+fn slow(socket: DuplexStream, bytes_a_second: u32) -> DuplexStream {
+    let (near, far) = duplex(4096);
+    let ((mut from_router, mut to_router), (mut from_client, mut to_client)) =
+        (tokio::io::split(socket), tokio::io::split(near));
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_router).await });
+    tokio::spawn(async move {
+        let mut piece = [0; 4096];
+        while let Ok(bytes @ 1..) = from_router.read(&mut piece).await {
+            sleep(Duration::from_secs(bytes as u64) / bytes_a_second).await;
+            _ = to_client.write_all(&piece[..bytes]).await;
+        }
+    });
+    far
+}
+
+async fn long_answer(_: Request<Inbound>) -> Response<Full<Bytes>> {
+    let mut response = Response::new(Full::from(vec![0; 36_000]));
+    response.extensions_mut().insert(Claimed);
+    response
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reads_steadily_loses_no_answer_however_many_share_its_link() {
+    let wide = 1 << 30;
+    for (bytes_a_second, windows) in
+        [(150_000, [wide; 2]), (2000, [wide; 2]), (2000, [1000, wide]), (8000, [65_535; 2])]
+    {
+        let socket = slow(served(1 << 15, false, long_answer), bytes_a_second);
+        let mut sender = client(socket, windows).await;
+        let ask = |_| sender.send_request(post(None).body(()).unwrap(), true).unwrap().0;
+        let read = async |response: h2::client::ResponseFuture| {
+            read_all(response.await?.body_mut()).await.map(|it| it.len())
+        };
+        for length in join_all(Vec::from_iter((0..STREAMS).map(ask).map(read))).await {
+            assert_eq!(length.unwrap(), 36_000, "{bytes_a_second} a second through {windows:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_answer_does_not_wait_for_each_long_one_to_fill_the_output() {
+    let socket = served(1 << 15, false, async |request: Request<Inbound>| {
+        let bytes = if request.headers().contains_key("short") { 100 } else { 1 << 20 };
+        let mut response = Response::new(Full::from(vec![0; bytes]));
+        response.extensions_mut().insert(Claimed);
+        response
+    });
+    let mut sender = client(slow(socket, 100_000), [1 << 30; 2]).await;
+    let mut ask = |request: hyper::http::request::Builder| {
+        sender.send_request(request.body(()).unwrap(), true).unwrap().0
+    };
+    let _long = Vec::from_iter((0..100).map(|_| ask(post(None))));
+    sleep(MOMENT).await;
+    let (began, short) = (Instant::now(), ask(post(None).header("short", "yes")));
+    read_all(short.await.unwrap().body_mut()).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pings_do_not_keep_an_answer_whose_client_takes_none_of_it() {
+    for windows in [[1000, 1 << 30], [1 << 30, 65_535]] {
+        let socket = served(1 << 20, false, async |_| Response::new(Full::from(vec![0; 1 << 20])));
+        let mut builder = h2::client::Builder::new();
+        builder.initial_window_size(windows[0]).initial_connection_window_size(windows[1]);
+        let (mut sender, mut connection) = builder.handshake::<_, Bytes>(socket).await.unwrap();
+        let mut pings = connection.ping_pong().unwrap();
+        tokio::spawn(connection);
+        let (response, mut stream) =
+            sender.send_request(post(None).body(()).unwrap(), true).unwrap();
+        let (_unread, began) = (response.await.unwrap(), Instant::now());
+        tokio::spawn(async move {
+            while pings.ping(h2::Ping::opaque()).await.is_ok() {
+                sleep(Duration::from_millis(5)).await;
+            }
+        });
+        let reset = timeout(Duration::from_secs(33), poll_fn(|cx| stream.poll_reset(cx))).await;
+        assert_eq!(reset.unwrap().unwrap(), Reason::CANCEL);
+        assert!(began.elapsed() >= Duration::from_secs(30));
+    }
 }
 
 #[tokio::test(start_paused = true)]
