@@ -197,6 +197,9 @@ impl<B: Backend> Service<B> {
             false => pending.finish()?,
         };
         drop(bytes);
+        if prompt.opens_no_thought() {
+            asked.wordings.drop_opening_tags();
+        }
         if asked.model.is_engine() || head.version.is_some() {
             let session =
                 asked.conversation.unwrap_or_else(|| opening(&asked.namespace.tenant, &prompt));

@@ -24,6 +24,8 @@ pub struct Wording {
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
     pub final_answer: Option<FinalAnswer>,
+    /// The tools whose call was cut if the engine gives it no arguments.
+    pub late_tools: Vec<String>,
 }
 
 /// Each with the engines that it is for, unless it is for all.
@@ -73,6 +75,7 @@ impl Wordings {
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
             final_answer: body.final_answer(),
+            late_tools: body.tools_with_late_arguments(),
         };
         if !is_converted {
             return (Self(vec![(None, write(body))]), Misfits::new());
@@ -111,6 +114,11 @@ impl Wordings {
         self.0.iter().map(|(_, it)| it)
     }
 
+    /// For a prompt that is known to open no thought, whatever its engine's usually do.
+    pub fn drop_opening_tags(&mut self) {
+        self.0.iter_mut().for_each(|(_, it)| it.opening_tag = None);
+    }
+
     /// Keeps only that for one kind of engine.
     pub fn shelve(self, manner: Option<Manner>) -> Shelved {
         let suits = |all: &Vec<Manner>| manner.is_some_and(|it| all.contains(&it));
@@ -120,9 +128,10 @@ impl Wordings {
     }
 
     pub fn held_bytes(&self) -> usize {
-        let stops = |it: &Wording| it.cut_at.iter().map(String::len).sum::<usize>();
+        let words =
+            |it: &Wording| it.cut_at.iter().chain(&it.late_tools).map(String::len).sum::<usize>();
         let schema = |it: &Wording| it.final_answer.as_ref().map_or(0, |it| it.parameters.len());
-        self.iter().map(|it| it.body.len() + it.repeated.len() + stops(it) + schema(it)).sum()
+        self.iter().map(|it| it.body.len() + it.repeated.len() + words(it) + schema(it)).sum()
     }
 
     pub fn longest_bytes(&self) -> usize {

@@ -39,6 +39,25 @@ impl Body {
         self.dialect == Dialect::LlamaCpp && self.is_converted() && !self.stop.is_empty()
     }
 
+    /// The tools whose call was cut if a stream gives it no arguments. SGLang sends `{}` for a call
+    /// that has none, but may send nothing after the name until the first argument is closed.
+    pub fn tools_with_late_arguments(&self) -> Vec<String> {
+        let Input::Chat(chat) = &self.content.input else { return Vec::new() };
+        let applies = self.dialect == Dialect::Sglang && self.stream && self.is_converted();
+        let name = |tool: &Tool| {
+            let function = Record::of(&tool.function)?;
+            let schema = Record::of(function.get("parameters")?)?.fields();
+            // A tool that takes no arguments cannot be cut within one.
+            let allows_any = |(keyword, value): &(Text, Value)| match &**keyword {
+                "type" | "title" | "description" | "$schema" => false,
+                _ => value.is_true(),
+            };
+            schema.iter().any(allows_any).then_some(())?;
+            Some(function.get("name")?.as_str()?.to_owned())
+        };
+        chat.tools.iter().filter(|_| applies).flatten().filter_map(name).collect()
+    }
+
     /// A converted request's settings, as the engine is sent them.
     pub(crate) fn engine_settings<'a>(&self, settings: &'a Record) -> Cow<'a, Record> {
         let settings = self.dialect.settings(settings);

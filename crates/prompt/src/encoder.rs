@@ -126,10 +126,12 @@ impl Request {
                 is_rendered: false,
                 is_unchecked,
                 can_hit,
+                opens_no_thought: false,
                 day,
                 work: Work::Render(self),
             });
         };
+        let opens_no_thought = is_rendered && !is_unchecked && !rendering.opens_thought();
         let read = |source| {
             Work::Read(Reading::new(self.owner, self.root, source, *reader, memo.clone()).into())
         };
@@ -143,7 +145,8 @@ impl Request {
                 reader: *reader,
             }),
         };
-        Ok(Pending { work, reader: *reader, is_rendered, is_unchecked, can_hit, day })
+        let reader = *reader;
+        Ok(Pending { work, reader, is_rendered, is_unchecked, can_hit, opens_no_thought, day })
     }
 }
 
@@ -154,6 +157,7 @@ pub struct Pending {
     is_rendered: bool,
     is_unchecked: bool,
     can_hit: bool,
+    opens_no_thought: bool,
     day: Option<Day>,
 }
 
@@ -218,8 +222,8 @@ impl Pending {
             return Err(BadRequest::new("the prompt is empty"));
         }
         self.reader.check_length(prompt.token_count())?;
-        let Self { is_rendered, is_unchecked, can_hit, day, .. } = self;
-        Ok(Prompt { is_rendered, is_unchecked, can_hit, day, ..prompt })
+        let Self { is_rendered, is_unchecked, can_hit, opens_no_thought, day, .. } = self;
+        Ok(Prompt { is_rendered, is_unchecked, can_hit, opens_no_thought, day, ..prompt })
     }
 }
 

@@ -3,6 +3,7 @@
 //! Text alone cannot show whether a tag ends reasoning or is only mentioned. So reasoning is only
 //! what follows an opening tag, which the router gives an answer if its prompt had that tag.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use quillpath_core::offer::Reasoning;
@@ -60,6 +61,21 @@ impl Body {
         };
         (is_opened && !chat.continue_final_message && !is_bound()).then_some(THOUGHT[0])
     }
+}
+
+/// An engine's template that opens thoughts on request was seen to do so with both switches set.
+/// vLLM makes only one of them of an effort, and an unknown template may read the other.
+pub(crate) fn with_both_switches(mut chat: Cow<'_, Chat>) -> Cow<'_, Chat> {
+    if chat.is_converted
+        && chat.reasoning == Reasoning::OpenedOnRequest
+        && chat.reasoning_effort.as_deref().is_some_and(|it| it != NO_EFFORT)
+        && SWITCHES.iter().all(|it| chat.variables.get(it).is_none())
+    {
+        for switch in SWITCHES {
+            chat.to_mut().variables.set(switch.into(), true.into());
+        }
+    }
+    chat
 }
 
 impl Form {

@@ -18,6 +18,7 @@ pub struct Prompt {
     pub(crate) is_rendered: bool,
     pub(crate) is_unchecked: bool,
     pub(crate) can_hit: bool,
+    pub(crate) opens_no_thought: bool,
     pub(crate) day: Option<Day>,
 }
 
@@ -51,6 +52,7 @@ impl Prompt {
             is_rendered: true,
             is_unchecked: false,
             can_hit: true,
+            opens_no_thought: false,
             day: None,
         }
     }
@@ -65,6 +67,11 @@ impl Prompt {
     /// The same, for a request that its engine's bridge is or is not to check and fit.
     pub fn unchecked(self, is_unchecked: bool) -> Self {
         Self { is_unchecked, ..self }
+    }
+
+    /// Whether the model's own template has shown that its answer does not begin within reasoning.
+    pub fn opens_no_thought(&self) -> bool {
+        self.opens_no_thought
     }
 
     /// For keeping long. It shares most of its keys with the memo.

@@ -17,9 +17,11 @@ use crate::fit::Abilities;
 use crate::formats::openai;
 use crate::history::{Circumstances, Sight, Trail};
 use crate::ids::UnreadIds;
+use crate::inline::with_both_switches;
 use crate::rope::Rope;
 use crate::template::{Bounds, Template};
 use crate::tokenizer::Origin;
+use crate::whole::opens_thought;
 use crate::{BadRequest, Body, Day, Dialect, Tokenizer, chat_format, json};
 
 /// What will read a prompt.
@@ -47,6 +49,17 @@ pub(crate) enum Rendering {
     Text(Rope),
     Ids(Vec<u32>),
     UnreadIds(UnreadIds),
+}
+
+impl Rendering {
+    /// Whether it is a text that makes its model think.
+    pub fn opens_thought(&self) -> bool {
+        /// Enough for the tag, and the white space that templates put after it.
+        const END_BYTES: usize = 64;
+        let Self::Text(text) = self else { return false };
+        let end = text.len().saturating_sub(END_BYTES)..text.len();
+        !end.is_empty() && opens_thought(&String::from_utf8_lossy(&text.get(end)))
+    }
 }
 
 impl Tokenizer {
@@ -179,7 +192,7 @@ impl Tokenizer {
         };
         dialect.adapt(match self.known_template(&chat, reader) {
             Some(template) => template.abilities.fit(chat, dialect),
-            None => Abilities::default().fit(chat, dialect),
+            None => Abilities::default().fit(with_both_switches(chat), dialect),
         })
     }
 

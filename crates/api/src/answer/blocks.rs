@@ -210,6 +210,13 @@ impl Blocks {
             || is_at_limit && self.calls.last().is_some_and(may_be_cut)
     }
 
+    /// Whether the answer ends with only the name of one of these tools.
+    pub fn ends_with_name(&self, tools: &[String]) -> bool {
+        let is_bare = |it: &Call| !it.is_echo && it.arguments.is_empty();
+        !self.ends_in_text
+            && self.calls.last().is_some_and(|it| is_bare(it) && tools.contains(&it.name))
+    }
+
     /// Fails if the call that has been passed on turned out to be no JSON. That cannot be taken back,
     /// and some clients would run it with the part that they can read.
     pub fn end(&mut self, writer: &mut Writer, finish: &Finish) -> Result<(), ApiError> {

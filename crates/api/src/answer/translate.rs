@@ -44,6 +44,8 @@ struct Reader {
     buffer: Vec<u8>,
     chunks: Chunks,
     blocks: Blocks,
+    /// As in the [`Wording`].
+    late_tools: Vec<String>,
     /// Only if the engine was asked for a stream with no stop strings.
     scanner: Option<StopScanner>,
     /// Whether the engine has sent a stream, which it may be asked for although the client did not.
@@ -73,6 +75,7 @@ impl Translated {
             buffer,
             chunks: Chunks::default(),
             blocks: Blocks::new(final_answer, opening_tag),
+            late_tools: wording.late_tools,
             scanner,
             is_stream,
             finish,
@@ -106,9 +109,12 @@ impl Reader {
     /// Learns from the model's own text whether a stop has cut a call.
     fn judge_calls(&mut self, written: &str) {
         let calls = self.blocks.judge(written);
-        // A stop token may be the model's own end, and SGLang may name no stop, so those cut a call
-        // only by proof.
-        if !self.names_stop && calls == Calls::Cut {
+        // SGLang may not name the stop string that it met. A stop token may be the model's own end,
+        // so that cuts a call only by proof.
+        let has_met_string =
+            self.asking.stop.iter().any(|it| !it.is_empty() && written.contains(it));
+        let is_doubted = has_met_string && self.blocks.has_calls() && calls != Calls::Whole;
+        if !self.names_stop && (calls == Calls::Cut || is_doubted) {
             self.finish = Some(Finish::Length);
         }
         self.is_past_calls = calls == Calls::Whole;
@@ -232,6 +238,7 @@ impl Reader {
         let finish = match self.finish.take().ok_or_else(broken_off)? {
             // Some of vLLM's parsers report a call as made even if the answer ran out in it.
             Finish::Stop(_) if self.blocks.has_cut_call(is_at_limit, shows_cuts) => Finish::Length,
+            Finish::Stop(_) if self.blocks.ends_with_name(&self.late_tools) => Finish::Length,
             // The engine may have met it in a call, which its parser has then closed.
             Finish::Stop(Some(_))
                 if self.blocks.has_calls() && self.cut_at().is_none() && !self.is_past_calls =>

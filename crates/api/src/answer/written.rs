@@ -9,6 +9,7 @@ use serde_json::Value;
 const CALLS: [&str; 6] =
     ["tool_call", "tool_calls", "function", "function_call", "function_calls", "invoke"];
 const ARGUMENTS: [&str; 2] = ["parameter", "arg_value"];
+const THOUGHT_END: &str = "</think>";
 /// Each takes a search of the text.
 const MOST_VALUES: usize = 64;
 
@@ -23,7 +24,7 @@ pub enum Calls {
 pub fn judge(text: &str, calls: &[(&str, &str)]) -> Calls {
     let Some(&(name, arguments)) = calls.last() else { return Calls::Unknown };
     let frame = with_usual_tags(&without_values(text, calls));
-    let frame = frame.rsplit("</think>").next().unwrap_or_default();
+    let frame = frame.rsplit(THOUGHT_END).next().unwrap_or_default();
     let (mut open, mut last) = (Vec::new(), None);
     for (at, tag) in tags(frame) {
         match (tag.strip_prefix('/'), open.last()) {
@@ -99,9 +100,7 @@ fn without_values(text: &str, calls: &[(&str, &str)]) -> String {
     let (mut unread, mut values) = (Vec::<Value>::from_iter(parsed), Vec::new());
     while let Some(value) = unread.pop() {
         match value {
-            Value::String(value) if tags(&with_usual_tags(&value)).next().is_some() => {
-                values.push(value)
-            }
+            Value::String(value) if has_tags(&value) => values.push(value),
             Value::Array(items) => unread.extend(items),
             Value::Object(fields) => unread.extend(fields.into_values()),
             _ => {}
@@ -114,6 +113,10 @@ fn without_values(text: &str, calls: &[(&str, &str)]) -> String {
         places.into_iter().flatten().take(1).for_each(|place| text.replace_range(place, ""));
         text
     })
+}
+
+fn has_tags(value: &str) -> bool {
+    value.contains(THOUGHT_END) || tags(&with_usual_tags(value)).next().is_some()
 }
 
 /// Gemma spells its pair in a way of its own.
