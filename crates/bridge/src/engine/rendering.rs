@@ -10,7 +10,8 @@ use quillpath_core::offer::EngineKind;
 use quillpath_prompt::{probing_function, shows_schema};
 use serde_json::{Value, json};
 
-use super::{Engine, Unsuccessful, read_whole};
+use super::tokenising::worded;
+use super::{Engine, Tokenised, Unsuccessful, read_whole};
 use crate::work::work_on;
 
 /// vLLM answers gpt-oss's chats through Harmony's library, and only `/tokenize` uses the template.
@@ -107,11 +108,35 @@ impl Engine {
         struct Tokens {
             tokens: Vec<u32>,
         }
+        let chat = match kind.is_sglang() {
+            true => work_on(chat, move |it| worded(kind, &it, true)).await??.0,
+            false => chat,
+        };
         let reply = self.ask(Method::POST, "/tokenize", chat).await?;
         let Ok(Tokens { tokens }) = work_on(reply, |it| serde_json::from_slice(&it)).await? else {
             return Ok(None);
         };
         self.detokenize(model, tokens).await
+    }
+
+    /// The words in which an engine that renders plain chats refuses to render this one.
+    pub async fn objection_to(
+        &self,
+        kind: EngineKind,
+        model: &str,
+        chat: Bytes,
+    ) -> anyhow::Result<Option<String>> {
+        let plain = json!({"model": model, "messages": [{"role": "user", "content": "?"}]});
+        if self.render_trial(kind, model, plain.to_string().into()).await?.is_none() {
+            return Ok(None);
+        }
+        let Tokenised::Refused(400, reply) = self.tokenise(kind, model, chat, true).await? else {
+            return Ok(None);
+        };
+        let reply: Value =
+            work_on(reply, |it| serde_json::from_slice(&it).unwrap_or_default()).await?;
+        // The second is SGLang's.
+        Ok(reply["error"]["message"].as_str().or(reply["message"].as_str()).map(str::to_owned))
     }
 
     /// The text of some tokens, special ones included, if the engine shows it.

@@ -53,7 +53,11 @@ fn trim_for_sglang(fields: &mut Fields, is_chat: bool, as_answered: bool) {
 }
 
 /// The request as this kind of engine's `/tokenize` needs it, and whether it is a chat.
-fn worded(kind: EngineKind, body: &[u8], as_answered: bool) -> serde_json::Result<(Bytes, bool)> {
+pub(super) fn worded(
+    kind: EngineKind,
+    body: &[u8],
+    as_answered: bool,
+) -> serde_json::Result<(Bytes, bool)> {
     let mut fields: Fields = serde_json::from_slice(body)?;
     let is_chat = fields.contains_key("messages");
     match kind {

@@ -262,6 +262,12 @@ impl RelayJob {
             }
             Err(error) => return Err(error),
             Ok(None) => {
+                if doubt.is_some()
+                    && let Some(words) =
+                        Box::pin(engine.objection_to(kind, &model, marked.request.clone())).await?
+                {
+                    return Ok(Some(words));
+                }
                 return Ok(doubt.map(|Piece { description, .. }| {
                     format!(
                         "this model's engine does not show whether its chat template prints \
