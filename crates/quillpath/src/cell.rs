@@ -9,7 +9,7 @@ use quillpath_load::AdminClient;
 use quillpath_node::args::node_name;
 use quillpath_router::admin::{Forget, Steer};
 
-use crate::client::{RouterArgs, router_status};
+use crate::client::{RouterArgs, give_order, router_status};
 use crate::output::{remark, say};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -127,7 +127,7 @@ async fn steer(
     seconds: Option<u32>,
     [moving, done]: [CellState; 2],
 ) -> anyhow::Result<CellStatus> {
-    client.post(admin, path, &serde_json::to_string(&Steer { seconds })?).await?;
+    give_order(client, admin, path, &serde_json::to_string(&Steer { seconds })?).await?;
     remark!("The routers have the order, and carry it out even if you stop waiting.");
     loop {
         let cells = router_status(client, admin).await?.cells;

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use quillpath_load::AdminClient;
-use quillpath_router::admin::Status;
+use quillpath_load::{AdminClient, Declined};
+use quillpath_router::admin::{Status, Ticket};
 
 use crate::up;
 
@@ -39,6 +39,35 @@ impl RouterArgs {
 
 pub fn url_of(admin: &str) -> String {
     if admin.contains("://") { admin.into() } else { format!("http://{admin}") }
+}
+
+/// The status with which an admin API has answered, if it has.
+pub fn status_of(error: &anyhow::Error) -> Option<u16> {
+    error.downcast_ref::<Declined>().map(|it| it.0.as_u16())
+}
+
+/// The `path` of an order, with a ticket by which it lapses when this client stops waiting for it.
+pub async fn ticketed(client: &AdminClient, admin: &str, path: &str) -> anyhow::Result<String> {
+    match client.get(admin, "/ticket").await {
+        Ok(reply) => {
+            let Ticket { until } = serde_json::from_slice(&reply)
+                .with_context(|| format!("{admin} is not a router of this version of Quillpath"))?;
+            Ok(format!("{path}?until={until}"))
+        }
+        // During an upgrade, some routers give none yet.
+        Err(error) if status_of(&error) == Some(404) => Ok(path.into()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Posts an order to a router, with a ticket.
+pub async fn give_order(
+    client: &AdminClient,
+    admin: &str,
+    path: &str,
+    body: &str,
+) -> anyhow::Result<()> {
+    client.post(admin, &ticketed(client, admin, path).await?, body).await.map(drop)
 }
 
 /// The status of the router whose admin API is at the URL `admin`.

@@ -10,7 +10,7 @@ use quillpath_router::admin::{Leftovers, Prune, Purge, Purged, Redefine, Redefin
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::client::RouterArgs;
+use crate::client::{RouterArgs, status_of, ticketed};
 use crate::output::say;
 
 pub const PURGE_EXAMPLES: &str = "\
@@ -73,7 +73,7 @@ pub async fn remove(routers: &RouterArgs, order: &Remove) -> anyhow::Result<Term
     Ok(next_term)
 }
 
-/// What every cell's stores hold for names that its tenants file lacks, the largest first.
+/// The names that a cell may hold blocks for and its tenants file lacks, the largest first.
 pub async fn stored(routers: &RouterArgs) -> anyhow::Result<Vec<Stock>> {
     let Leftovers { names, pending } = call(routers, "/leftovers?cells=all", None).await?;
     ensure!(pending.is_empty(), "no answer from {}", pending.join(", "));
@@ -154,7 +154,13 @@ async fn call<T: DeserializeOwned>(
     let mut is_unsent = true;
     for admin in &admins {
         let reply = match &body {
-            Some(body) => client.post(admin, path, body).await,
+            Some(body) => match ticketed(&client, admin, path).await {
+                Ok(path) => client.post(admin, &path, body).await,
+                Err(unsent) => {
+                    failures.push(format!("{unsent:#}"));
+                    continue;
+                }
+            },
             None => client.get(admin, path).await,
         };
         match reply {
@@ -165,9 +171,7 @@ async fn call<T: DeserializeOwned>(
             }
             Err(error) => {
                 let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
-                let status =
-                    error.downcast_ref::<quillpath_load::Declined>().map(|it| it.0.as_u16());
-                is_unsent &= matches!(status, Some(400 | 401 | 403 | 404 | 409))
+                is_unsent &= matches!(status_of(&error), Some(400 | 401 | 403 | 404 | 409))
                     || causes.any(|it| it.kind() == io::ErrorKind::ConnectionRefused);
                 failures.push(format!("{error:#}"));
             }

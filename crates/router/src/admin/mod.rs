@@ -7,6 +7,7 @@ mod names;
 mod nodes;
 mod shares;
 mod status;
+mod tickets;
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use prometheus_client::registry::Registry;
@@ -35,6 +36,7 @@ pub use nodes::ForgetNode;
 pub use quillpath_core::wire::Leftovers;
 pub use shares::{Share, Shared};
 pub use status::{IndexStatus, Status};
+pub use tickets::Ticket;
 
 use super::metrics::Metrics;
 use super::monitor::Monitor;
@@ -124,9 +126,10 @@ pub async fn serve(
         response.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
     };
     let commands = names::routes(&parts).merge(cells::routes(&parts));
+    let commands = commands.route_layer(from_fn_with_state(parts.clone(), once_caught_up));
     let routes = page::routes()
-        .merge(commands.route_layer(from_fn_with_state(parts.clone(), once_caught_up)))
-        .merge(nodes::routes(&parts))
+        .merge(commands.merge(nodes::routes(&parts)).route_layer(from_fn(tickets::lapse)))
+        .route("/ticket", get(tickets::issue))
         .route("/explain", admin::explain_with(move |question| explained.explain(question)))
         .route("/status", get(status))
         .route("/weight", get(tell_weight));
