@@ -64,8 +64,7 @@ Ctrl-C stops the cluster."#,
         );
         stop.await;
     }
-    cluster.stop().await;
-    Ok(())
+    cluster.stop().await
 }
 
 fn show_saving(report: &Report) -> anyhow::Result<()> {

@@ -68,13 +68,14 @@ impl Children {
         }
     }
 
-    /// Asks the nodes of `role` to drain, and waits for them to end.
-    pub async fn drain(&mut self, role: Role) {
+    /// Asks the nodes of `role` to drain, and waits for them to end. Any node that ends meanwhile
+    /// is added to `exits`.
+    pub async fn drain(&mut self, role: Role, exits: &mut Vec<(Node, ExitStatus)>) {
         for (_, child) in self.running.iter().filter(|(node, _)| node.role == role) {
             ask_to_drain(Pid::from_child(child));
         }
         while self.running.iter().any(|(node, _)| node.role == role) {
-            self.next_exit().await;
+            exits.push(self.next_exit().await);
         }
     }
 }

@@ -63,18 +63,29 @@ pub fn describe(Standing { url, state, model, problem, .. }: &Standing) -> Strin
     })
 }
 
+fn is_up(engine: &Standing) -> bool {
+    matches!(engine.state, Stage::Serving | Stage::Drained)
+}
+
+/// Whether a bridge with these engines becomes ready.
+pub(super) fn has_any_come(engines: &[Standing]) -> bool {
+    engines.iter().any(|it| is_up(it) || it.state == Stage::Barred)
+}
+
 /// Returns once an engine serves or waits to be emptied, and the others do too or have shown why not.
+///
+/// If none does in time, it fails, unless one of the `routers` has another host's engine.
 pub async fn wait(
     client: &AdminClient,
     bridge: &Node,
+    routers: &[&Node],
     limit: Duration,
 ) -> anyhow::Result<Vec<Standing>> {
     let (began, mut first_served, mut told) = (Instant::now(), None, Vec::new());
     loop {
         let engines = standings(client, bridge).await.unwrap_or_default();
-        let is_up = |it: &Standing| matches!(it.state, Stage::Serving | Stage::Drained);
         let is_settled = |it: &Standing| is_up(it) || it.problem.is_some();
-        if engines.iter().any(|it| is_up(it) || it.state == Stage::Barred) {
+        if has_any_come(&engines) {
             let waited = first_served.get_or_insert_with(Instant::now).elapsed();
             if engines.iter().all(is_settled) || waited >= STRAGGLERS {
                 return Ok(engines);
@@ -82,6 +93,11 @@ pub async fn wait(
         } else if began.elapsed() >= limit
             || !engines.is_empty() && engines.iter().all(|it| it.state == Stage::Unfit)
         {
+            for router in routers {
+                if super::ready::check_engines(router, client).await.is_ok() {
+                    return Ok(engines);
+                }
+            }
             let lines = String::from_iter(engines.iter().map(|it| format!("\n  {}", describe(it))));
             bail!(
                 "no engine serves after {:.0?}; see {}{lines}",

@@ -16,6 +16,7 @@ mod ready;
 mod restarted;
 
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
@@ -26,6 +27,7 @@ use quillpath_node::args::ModelArgs;
 use quillpath_node::{admin, shutdown};
 use quillpath_prompt::Tokenizer;
 use quillpath_tenants::Tenants;
+use rustix::process::Signal;
 
 pub use args::{Args, EXAMPLES};
 pub use folder::{Node, Role, lock_of_up, routers_in};
@@ -38,6 +40,7 @@ use children::{Children, log_excerpt};
 use folder::Folder;
 use ports::Ports;
 
+/// For a stand-in's whole drain, and for what a bridge does after its `--drain-s`.
 const WORKER_GRACE: Duration = Duration::from_secs(25);
 
 pub async fn run(args: Args, origin: Option<Origin>) -> anyhow::Result<()> {
@@ -45,30 +48,45 @@ pub async fn run(args: Args, origin: Option<Origin>) -> anyhow::Result<()> {
     let mut stop = std::pin::pin!(shutdown::requested());
     let began = Instant::now();
     let mut cluster = tokio::select! {
-        cluster = Cluster::start(&args) => cluster?,
+        cluster = Cluster::spawn(&args) => cluster?,
         () = &mut stop => return Ok(()),
     };
+    // A router may serve before the cluster is ready, so from here on every way out drains.
+    let served = tokio::select! {
+        biased;
+        () = &mut stop => Ok(()),
+        failed = serve(&mut cluster, &args, origin, began) => failed,
+    };
+    let stop_now = shutdown::requested();
+    tracing::info!("draining; a second signal kills the nodes");
+    let stopped = tokio::select! {
+        stopped = cluster.stop() => stopped,
+        () = stop_now => Err(anyhow!("a second signal killed the nodes that were still draining")),
+    };
+    if let (Err(_), Err(also)) = (&served, &stopped) {
+        tracing::warn!("{also:#}");
+    }
+    served.and(stopped)
+}
+
+/// Returns only if the start fails.
+async fn serve(
+    cluster: &mut Cluster,
+    args: &Args,
+    origin: Option<Origin>,
+    began: Instant,
+) -> anyhow::Result<()> {
+    cluster.become_ready(args).await?;
     if let Some(origin) = origin {
-        listing::follow(origin, &args, &cluster)?;
+        listing::follow(origin, args, cluster)?;
     }
     // Whoever started us may have closed the pipe, and the cluster is of use without it.
     writeln!(std::io::stdout(), "{}", cluster.summary(began.elapsed())).ok();
     loop {
-        tokio::select! {
-            (node, status) = cluster.children.next_exit() => {
-                let log = node.log.display();
-                tracing::warn!(node = node.name, %status, %log, "a node ended and stays down");
-            }
-            () = &mut stop => break,
-        }
+        let (node, status) = cluster.children.next_exit().await;
+        let log = node.log.display();
+        tracing::warn!(node = node.name, %status, %log, "a node ended and stays down");
     }
-    let stop_now = shutdown::requested();
-    tracing::info!("draining; a second signal kills the nodes");
-    tokio::select! {
-        () = cluster.stop() => {}
-        () = stop_now => {}
-    }
-    Ok(())
 }
 
 /// Running nodes. Dropping this kills them.
@@ -76,6 +94,8 @@ pub struct Cluster {
     nodes: Vec<Node>,
     /// As they stood when the cluster was ready.
     engines: Vec<Standing>,
+    /// No other host can have joined them.
+    is_whole: bool,
     // Dropped in this order: the nodes end before their folder and ports are given up.
     children: Children,
     folder: Folder,
@@ -87,9 +107,14 @@ impl Cluster {
     ///
     /// If it fails or is cancelled, no node is left running.
     pub async fn start(args: &Args) -> anyhow::Result<Self> {
+        let mut cluster = Self::spawn(args).await?;
+        cluster.become_ready(args).await?;
+        Ok(cluster)
+    }
+
+    async fn spawn(args: &Args) -> anyhow::Result<Self> {
         check(args)?;
         let mut clusters = cells::split(args)?;
-        let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
         let folder = Folder::open(&args.dir)?;
         for cluster in &mut clusters {
             cluster.stores = args.stores.max(folder.stores_with_data(&cluster.prefix()));
@@ -115,31 +140,35 @@ impl Cluster {
             }
         }
         checked_bridge(&nodes)?;
-        let defines = args.hosts.join.is_empty();
-        if defines {
+        if args.hosts.join.is_empty() {
             declare_model(args, &mut nodes)?;
         }
         for (args, nodes) in clusters.iter().zip(nodes.chunk_by_mut(|a, b| a.cell == b.cell)) {
             identity::settle(args, &folder, nodes).await?;
         }
 
+        let (is_whole, children) = (args.hosts.advertise.is_none(), Children::new()?);
         let mut cluster =
-            Self { nodes, engines: Vec::new(), children: Children::new()?, folder, _ports: ports };
+            Self { nodes, engines: Vec::new(), is_whole, children, folder, _ports: ports };
         let roles = Vec::from_iter(cluster.nodes.iter().map(|node| node.role));
         for node in &mut cluster.nodes {
             let alike = roles.iter().filter(|&&role| role == node.role).count();
             cluster.children.spawn(node, alike)?;
         }
+        Ok(cluster)
+    }
+
+    async fn become_ready(&mut self, args: &Args) -> anyhow::Result<()> {
+        let client = AdminClient::new(args.hosts.admin_token_file.as_deref())?;
         let limit = Duration::from_secs(args.ready_timeout.into());
-        cluster.engines = tokio::select! {
+        self.engines = tokio::select! {
             biased;
-            (node, status) = cluster.children.next_exit() => {
+            (node, status) = self.children.next_exit() => {
                 bail!("{} ended while starting ({status})\n{}", node.name, log_excerpt(&node.log))
             }
-            ready = ready::wait(&cluster.nodes, &client, limit, defines) => ready?,
+            ready = ready::wait(&self.nodes, &client, limit, args.hosts.join.is_empty()) => ready?,
         };
-        cluster.folder.publish(&cluster.nodes)?;
-        Ok(cluster)
+        self.folder.publish(&self.nodes)
     }
 
     /// Cell by cell: routers first, then stores, then workers or the bridge.
@@ -147,26 +176,34 @@ impl Cluster {
         &self.nodes
     }
 
-    /// Drains the nodes, and kills those that take too long.
+    /// Drains the nodes, and kills those that take too long. It fails unless all have ended well.
     ///
     /// Routers finish their answers while the workers still run, and workers their writes while the
-    /// stores do. A router keeps to its own `--drain-s`, which may be of any length.
-    pub async fn stop(mut self) {
-        let store = self.nodes.iter().find(|node| node.role == Role::Store);
-        let store_grace = match store.map(parse_command_line) {
-            Some(Ok(Command::Store(crate::cli::Store::Run(store)))) => store.stop_limit(),
-            _ => Duration::ZERO,
-        };
-        let graces = [Duration::MAX, WORKER_GRACE, WORKER_GRACE, store_grace];
-        for (role, grace) in
-            [Role::Router, Role::Worker, Role::Bridge, Role::Store].into_iter().zip(graces)
-        {
-            let alike = self.nodes.iter().filter(|node| node.role == role).collect();
-            let ended = async { tokio::join!(self.children.drain(role), restarted::drain(alike)) };
+    /// stores do.
+    pub async fn stop(mut self) -> anyhow::Result<()> {
+        let (mut exits, mut problems) = (Vec::new(), Vec::new());
+        for role in [Role::Router, Role::Worker, Role::Bridge, Role::Store] {
+            let alike = Vec::from_iter(self.nodes.iter().filter(|node| node.role == role));
+            let Some(grace) = alike.first().map(|node| grace_of(node)) else { continue };
+            let children = self.children.drain(role, &mut exits);
+            let ended = async { tokio::join!(children, restarted::drain(alike)) };
             if tokio::time::timeout(grace, ended).await.is_err() {
-                tracing::warn!(role = role.as_str(), ?grace, "some nodes did not drain in time");
+                let role = role.as_str();
+                problems.push(format!("a {role} had not drained after {grace:?}, and is killed"));
             }
         }
+        for (node, status) in exits {
+            // The signal itself ends only a node that is too new to have any work.
+            let is_done = status.success() || status.signal() == Some(Signal::TERM.as_raw());
+            // When the whole cluster stops, no store stays to take blocks over, or needs to.
+            let has_no_heir = self.is_whole && node.role == Role::Store && status.code() == Some(1);
+            if !is_done && !has_no_heir {
+                let excerpt = log_excerpt(&node.log);
+                problems.push(format!("{} did not stop well ({status})\n{excerpt}", node.name));
+            }
+        }
+        ensure!(problems.is_empty(), "{}", problems.join("\n"));
+        Ok(())
     }
 
     fn summary(&self, took: Duration) -> String {
@@ -179,6 +216,17 @@ impl Cluster {
         lines.extend(self.engines.iter().map(|it| format!("  {}", engines::describe(it))));
         lines.push(format!("{} lists them. Ctrl-C stops them.", self.folder.manifest().display()));
         lines.join("\n")
+    }
+}
+
+/// How long a node may take to drain.
+fn grace_of(node: &Node) -> Duration {
+    match parse_command_line(node) {
+        Ok(Command::Worker(_)) => WORKER_GRACE,
+        Ok(Command::Bridge(bridge)) => Duration::from_secs(bridge.drain_s.into()) + WORKER_GRACE,
+        Ok(Command::Store(crate::cli::Store::Run(store))) => store.stop_limit(),
+        // A router keeps to its own `--drain-s`.
+        _ => Duration::MAX,
     }
 }
 

@@ -13,13 +13,13 @@ use tokio::time::{Instant, sleep};
 
 use super::children::log_excerpt;
 use super::{Node, Role, engines};
-use crate::client::router_status;
+use crate::client::{give_order, router_status};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const WARNING_INTERVAL: Duration = Duration::from_secs(15);
 
 /// Returns once every node says that it is ready, and every router credits every other node.
-/// It gives the bridge's engines, of which at least one serves.
+/// It gives the bridge's engines, of which at least one serves, unless another host's does.
 ///
 /// With `defines`, the workers' model becomes what its name stands for. That outlasts this run and
 /// reaches other hosts, so it is done only once every node has shown that it can start.
@@ -65,17 +65,18 @@ async fn wait_for_cluster(
             watch.until(node, || client.get(&node.admin, path)).await?;
         }
         let order = serde_json::to_string(&Redefine { like: worker.name.clone() })?;
-        watch.until(worker, || client.post(&router.admin, "/redefine", &order)).await?;
+        watch.until(worker, || give_order(client, &router.admin, "/redefine", &order)).await?;
     }
     let bridge = holders.iter().find(|node| node.role == Role::Bridge);
     let mut engines = match bridge {
-        Some(bridge) => engines::wait(client, bridge, watch.limit).await?,
+        Some(bridge) => engines::wait(client, bridge, &routers, watch.limit).await?,
         None => Vec::new(),
     };
     let others = holders.iter().filter(|node| node.role != Role::Bridge).map(|node| &*node.name);
     let names = Vec::from_iter(others);
     // Routers come last: they can only know of nodes that are up.
-    for node in holders.iter().chain(&routers) {
+    let is_awaited = |it: &&&Node| it.role != Role::Bridge || engines::has_any_come(&engines);
+    for node in holders.iter().filter(is_awaited).chain(&routers) {
         watch.until(node, || check(node, &names, client)).await?;
     }
     if bridge.is_some() {
@@ -144,7 +145,7 @@ async fn check_cells(router: &Node, cells: &[&str], client: &AdminClient) -> any
 }
 
 /// A bridge is ready a moment before routers hear that its engine has passed its trial.
-async fn check_engines(router: &Node, client: &AdminClient) -> anyhow::Result<()> {
+pub(super) async fn check_engines(router: &Node, client: &AdminClient) -> anyhow::Result<()> {
     let status = router_status(client, &router.admin).await?;
     let models = status.cluster.models;
     let is_drained = status.nodes.iter().any(|it| it.state == State::Draining);
