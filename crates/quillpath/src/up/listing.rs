@@ -37,6 +37,8 @@ pub fn follow(origin: Origin, args: &Args, cluster: &Cluster) -> Result<()> {
     let mut running = checked_bridge(&cluster.nodes)?;
     origin.follow(move |command| {
         let Command::Up(mut edited) = command else { unreachable!("it is one command line") };
+        // The bridge keeps the owner that it began with, whose key may have been rotated since.
+        edited.engine_owner = None;
         ensure!(
             running.is_some() != edited.engines.is_empty(),
             "to go from some engines to none, or from none to some, needs a restart"
