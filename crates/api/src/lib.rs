@@ -46,6 +46,7 @@ pub use cells::Visit;
 pub use format::Finish;
 pub use generate::UNREAD_UPDATES;
 pub use metering::entry::CellTry;
+pub use metering::log::hand_over_lines;
 pub use metering::meter::{JobMeter, Meter};
 pub use metering::observer::{Dispatched, NodeTag, Observer, Served, Start, Summary};
 pub use outcome::Outcome;

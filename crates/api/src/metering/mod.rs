@@ -4,7 +4,7 @@ pub mod batches;
 pub mod entry;
 pub mod guess;
 pub mod limits;
-mod log;
+pub mod log;
 pub mod meter;
 pub mod observer;
 mod prompt;

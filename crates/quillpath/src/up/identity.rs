@@ -37,6 +37,8 @@ pub async fn settle(args: &Args, folder: &Folder, nodes: &mut [Node]) -> Result<
             if running.iter().all(|it| folder.router(&it.name) != path) {
                 let cell = args.place.cell.as_deref().unwrap_or(NO_CELL).into();
                 retire_router(&path, &heir, &Here { cluster, cell })?;
+                quillpath_api::hand_over_lines(&path, &heir)
+                    .with_context(|| format!("cannot move the log lines of {}", path.display()))?;
             }
         }
     }

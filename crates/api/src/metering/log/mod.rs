@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::error;
 
 use self::spool::Spool;
+pub use self::spool::hand_over_lines;
 
 /// How often a write that has failed is tried again, and trouble is looked for.
 const INTERVAL: Duration = Duration::from_millis(250);

@@ -207,6 +207,21 @@ impl Spool {
     }
 }
 
+/// Moves the lines that wait in a router's `folder` to that of its `heir`. Neither may be running.
+pub fn hand_over_lines(folder: &Path, heir: &Path) -> io::Result<()> {
+    let (spool, heirs) = (Spool::new(folder), Spool::new(heir));
+    let Some(lines) = spool.read()? else { return Ok(()) };
+    heirs.append(&joined(&lines))?;
+    // If this is cut short and repeated, the heir takes each line only once.
+    [&*heirs.path, heir].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
+    for path in [&spool.path, &spool.reserve_path()] {
+        if path.try_exists()? {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
 fn time_of(line: &[u8]) -> Option<SystemTime> {
     let entry: Value = serde_json::from_slice(line).ok()?;
     Some(entry["time"].as_str()?.parse::<Timestamp>().ok()?.into())
