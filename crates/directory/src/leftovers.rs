@@ -6,6 +6,7 @@ use foldhash::HashSet;
 use futures_util::future::{BoxFuture, join, join_all};
 use quillpath_core::TenantTag;
 use quillpath_core::wire::{FromRouter, Leftovers, Stock, ToRouter};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Directory;
@@ -19,7 +20,15 @@ const PART_NAMES: usize = 8192;
 /// Gives the names in the router's tenants file. Without a file, every name is in use.
 pub type Listed = Box<dyn Fn() -> BoxFuture<'static, Option<HashSet<TenantTag>>> + Send + Sync>;
 
+/// Gives the names that have left that file, and may still have blocks on workers. It blocks.
+pub type Departed = Arc<dyn Fn() -> Vec<TenantTag> + Send + Sync>;
+
 impl Directory {
+    /// Call it before [`start`](Self::start).
+    pub fn set_departed(&self, departed: Departed) {
+        self.departed.get_or_init(|| departed);
+    }
+
     /// Call it before [`start`](Self::start).
     pub fn set_listed(&self, listed: Listed) {
         self.listed.get_or_init(|| listed);
@@ -34,10 +43,18 @@ impl Directory {
         self.known_leftovers().await.unwrap_or_default()
     }
 
-    /// For a prune, to which not knowing must not look like having none.
+    /// For a prune, to which not knowing must not look like having none. It adds the names that only
+    /// workers may hold, with no blocks counted.
     async fn leftovers_or_pending(&self) -> Leftovers {
         let pending = vec!["any router with a whole tenants file".into()];
-        self.known_leftovers().await.unwrap_or(Leftovers { names: Vec::new(), pending })
+        let Some(mut all) = self.known_leftovers().await else {
+            return Leftovers { names: Vec::new(), pending };
+        };
+        if let Some(departed) = self.departed.get().cloned() {
+            let tags = spawn_blocking(move || departed()).await.expect("it does not panic");
+            all.names.extend(tags.into_iter().map(|tag| Stock { tag, blocks: 0, bytes: 0 }));
+        }
+        Leftovers { names: summed(all.names), ..all }
     }
 
     async fn known_leftovers(&self) -> Option<Leftovers> {

@@ -5,6 +5,7 @@ mod dispatch;
 pub mod metrics;
 pub mod monitor;
 mod page;
+mod roster;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use self::dispatch::DeclaredWindow;
 use self::dispatch::Dispatcher;
 use self::metrics::Metrics;
 use self::monitor::Monitor;
+use self::roster::Roster;
 use quillpath_api::{Api, ApiArgs};
 use quillpath_cells::{CellArgs, Cells};
 use quillpath_core::stamp::DiskRole;
@@ -77,6 +79,8 @@ pub async fn run(args: Args) -> Result<()> {
             tokio::task::spawn_blocking(move || api.tenants().tags()).await.ok()?
         })
     }));
+    let roster = Roster::start(api.clone(), ledger.clone(), data)?;
+    directory.set_departed(Arc::new(move || roster.departed()));
     let asked = api.clone();
     directory.set_informant(Box::new(move |inquiry| {
         let api = asked.clone();

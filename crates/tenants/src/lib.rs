@@ -56,6 +56,7 @@ pub struct Tenants {
     /// The ids of the names whose open requests are within their [grace](absence).
     absent: Mutex<HashMap<Arc<str>, TenantId>>,
     freshness: Freshness,
+    edited: tokio::sync::Notify,
     loss: RwLock<Option<Loss>>,
     ledger: SharedLedger,
     watches: Arc<Watches>,

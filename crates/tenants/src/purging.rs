@@ -4,12 +4,27 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use quillpath_core::wire::Inquiry;
-use quillpath_core::{Tenant, TenantTag};
+use quillpath_core::{Tenant, TenantTag, Term};
 
 use super::file::hash;
 use super::{KEY_BYTES, KEY_PREFIX, NAME_BYTES, Tenants};
 
 impl Tenants {
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// The names in the file, each with its entry's term.
+    pub fn terms(&self) -> Vec<(Arc<str>, Term)> {
+        let Some((_, listing)) = &self.file else { return Vec::new() };
+        listing.read().tenants.iter().map(|(name, entry)| (name.clone(), entry.term)).collect()
+    }
+
+    /// Returns once an edit has been taken since it last returned. It is for one caller.
+    pub async fn edited(&self) {
+        self.edited.notified().await;
+    }
+
     pub(super) fn is_name(&self, text: &str) -> bool {
         match &self.file {
             Some(_) => self.admits(text),

@@ -173,6 +173,12 @@ impl Tenants {
         }
     }
 
+    /// Waits for a reading that begins after this call, unless that takes too long.
+    pub async fn next_reading(&self) {
+        let (mut seen, now) = (self.freshness.seen.subscribe(), Instant::now());
+        _ = timeout_at(now + LONGEST_GAP + HUNG_DISK, seen.wait_for(|it| it.read_at >= now)).await;
+    }
+
     /// Follows changes to the file for as long as it is polled.
     pub async fn follow(&self) -> ! {
         let Some((path, listing)) = &self.file else { std::future::pending().await };
@@ -235,6 +241,7 @@ impl Tenants {
                     let gone = replace(listing, edit);
                     self.tokens.forget();
                     self.end_revoked(listing, &ended);
+                    self.edited.notify_one();
                     let listed = listing.read();
                     absences.edit(gone, |name| listed.tenants.contains_key(name), watched);
                     true

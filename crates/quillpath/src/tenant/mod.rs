@@ -66,8 +66,11 @@ pub enum Command {
         /// Leave the file as it is, if another program writes it
         #[arg(long)]
         keep_entry: bool,
+        /// Remove it even if the cluster knows of no such tenant
+        #[arg(long)]
+        unlisted: bool,
     },
-    /// List what the stores hold for names that neither this file nor the router's has
+    /// List the names that may have a cache, and that neither this file nor the router's has
     Prune {
         #[command(flatten)]
         file: File,
@@ -115,8 +118,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Rotate(rotation) => keys::rotate(&rotation),
         Command::Revoke(revocation) => keys::revoke(&revocation),
         Command::Keep(tenant) => keys::keep(&tenant),
-        Command::Remove { tenant, routers, keep_entry } => {
-            removal::remove(&tenant, &routers, keep_entry).await
+        Command::Remove { tenant, routers, keep_entry, unlisted } => {
+            removal::remove(&tenant, &routers, keep_entry, !unlisted).await
         }
         Command::Prune { file, routers, yes } => prune(&file.path, &routers, yes).await,
         Command::Hash(file) => hash(&file.path),

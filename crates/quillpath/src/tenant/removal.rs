@@ -12,10 +12,12 @@ pub async fn remove(
     Named { name, file }: &Named,
     routers: &RouterArgs,
     keep_entry: bool,
+    if_known: bool,
 ) -> Result<()> {
     let file = LockedFile::open(&file.path)?;
     let (entry, earlier_notes) = (file.tenant(name)?, file.notes()?);
-    let order = Remove { tenant: name.clone(), id: Some(entry.id.to_string()), term: entry.term };
+    let id = Some(entry.id.to_string());
+    let order = Remove { tenant: name.clone(), id, term: entry.term, if_known };
     let without_entry = |next| text::note_term(&text::remove(&file.text, name)?, name, next);
     // Another program's folder may be read-only.
     let note = |next| file.note(name, next).or_else(|it| if keep_entry { Ok(()) } else { Err(it) });

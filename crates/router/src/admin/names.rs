@@ -44,6 +44,10 @@ pub struct Remove {
     pub term: Term,
     /// The id in force, as `quillpath tenant list` prints it.
     pub id: Option<String>,
+    /// Remove nothing, and answer 400, unless this router has a tenants file, and some router or
+    /// store knows the name.
+    #[serde(default)]
+    pub if_known: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,11 +113,17 @@ impl Parts {
 
     /// The term is the command's, since this router's file may lag or be ahead.
     async fn remove(&self, body: Bytes) -> Result<RemovalReceipt, Failure> {
-        let Remove { tenant, term, id } =
+        let Remove { tenant, term, id, if_known } =
             serde_json::from_slice(&body).map_err(Failure::bad_request)?;
         if tenant.is_empty() || term >= Term::LAST {
             let problem = format!("give a `tenant`, and a `term` below {}", Term::LAST);
             return Err(Failure::bad_request(problem));
+        }
+        if if_known && !self.is_its_tenant(&tenant).await {
+            return Err(Failure::bad_request(
+                "no tenants file or store of this cluster knows that name, so nothing is removed. \
+                 Check --admin or --dir. If it is no slip, add --unlisted",
+            ));
         }
         // A removal from before names had terms has left its successor in the same one.
         let ledger = self.directory.informed().await;
@@ -126,6 +136,18 @@ impl Parts {
         }
         tracing::info!(%term, "removing a tenant");
         Ok(self.directory.remove(tenant.into(), term).await)
+    }
+
+    async fn is_its_tenant(&self, name: &str) -> bool {
+        let tenants = self.api.tenants();
+        if !tenants.has_file() {
+            return false;
+        }
+        if !tenants.admits(name) {
+            // It may have been added a moment ago.
+            tenants.next_reading().await;
+        }
+        self.directory.knows(vec![name.into()]).await
     }
 
     async fn leftovers(&self, RawQuery(query): RawQuery) -> Result<Leftovers, Failure> {
