@@ -70,10 +70,16 @@ impl Directory {
         let cells = self.cells.get().map(|it| it.routers()).unwrap_or_default();
         let asking = cells.into_iter().map(|(cell, routers)| self.leftovers_of(cell, routers));
         let (mut all, others) = join(self.leftovers_or_pending(), join_all(asking)).await;
+        let reports = others.iter().chain([&all]);
+        let unlisted: Vec<HashSet<_>> =
+            reports.map(|cell| cell.names.iter().map(|it| it.tag).collect()).collect();
         for Leftovers { names, pending } in others {
             all.names.extend(names);
             all.pending.extend(pending);
         }
+        // A purge reaches every cell, and a name that has left one cell's file may be in another's.
+        let has_left_all = |tag| unlisted.iter().all(|cell| cell.contains(&tag));
+        all.names.retain(|it| it.blocks > 0 || it.bytes > 0 || has_left_all(it.tag));
         Leftovers { names: summed(all.names), ..all }
     }
 

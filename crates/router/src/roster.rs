@@ -35,7 +35,7 @@ pub struct Roster {
 impl Roster {
     /// Follows the tenants file in the background, and keeps its names in `folder`.
     pub fn start(api: Arc<Api>, ledger: SharedLedger, folder: &Path) -> Result<Arc<Self>> {
-        let file = StateFile::new(folder, "tenants.json");
+        let file = StateFile::new(folder, "listed-names.json");
         file.set_aside_if_damaged()?;
         let saved: Names = file.load()?;
         let names = Mutex::new(saved.clone());
