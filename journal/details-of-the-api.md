@@ -105,7 +105,7 @@ very small limit, and at most 32,768. Together these rules let a single tenant h
 Cancelled, refused or malformed requests never end an HTTP/2 connection. But after a 429, a router resets the rest of a long upload with `NO_ERROR` in two cases:
 
 - The connection has over 100 streams open. HAProxy drops its client at such a reset, so keep its default of 100.
-- The router is short of CPU, and that tenant has 100 refused uploads under way, or this one has gone on for 3 s. A client behind HAProxy that is still writing can then miss its 429, which is a [known issue](../docs/known-issues.md#overload).
+- The router is short of CPU, and that tenant has 100 refused uploads under way, or this one has gone on for 3 s. A client behind HAProxy that is still writing can then miss its 429, which is a [known issue](../README.md#known-issues).
 
 On SIGTERM a router stops accepting, closes idle connections and finishes the requests in flight. An HTTP/2 connection gets its `GOAWAY` when its answers have ended, or when it sends another request. Python's `h2` would lose its running answers to one, so a client whose `User-Agent` names Python, with no proxy's headers, is served for a tenth of the drain, and then gets 503 until its answers have ended. An HTTP/2 client that has just had an answer gets up to 30 s to read its end and close. Give the router `--drain-s` and
 a few seconds more before it is killed.

@@ -1,6 +1,6 @@
 # Bugs
 
-Each page says how a bug showed, its cause, and its fix. The [known issues](../../docs/known-issues.md) are those that are still open.
+Each page says how a bug showed, its cause, and its fix. The [known issues](../../README.md#known-issues) are those that are still open.
 
 ## The client API and conversions
 
