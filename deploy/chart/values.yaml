@@ -18,7 +18,7 @@ engines:
   revision: "" # The commit of the model's repository. Only pods whose label quillpath/revision has it match
   roleLabel: "" # The pods' label that says prefill or decode. The default is quillpath/role
   keySecret: "" # A Secret whose api-key is the engines' API key
-  tenant: "" # Serve only this tenant, as llama.cpp needs
+  tenant: "" # Serve only this tenant, as llama.cpp needs for cache hits
   tenantId: "" # Needed with tenants.existingSecret: what `quillpath tenant list` prints
   group: "" # A name that was never used before gives the engines to the next holder of the tenant's name
   args: [] # More flags for `quillpath bridge`
