@@ -85,7 +85,7 @@ def test_a_providers_only_key_can_be_withdrawn(nodes, signer):
     assert status(router, old) == 503
 
 
-@pytest.mark.long
+@pytest.mark.lasting
 def test_a_router_that_was_frozen_asks_the_provider_before_it_takes_a_token(nodes, signer, pool):
     router = serve(nodes, acme=f"keys = [{signer.rule()}]")
     tokens = [signer.token(it) for it in ("ann", "bob")]
