@@ -68,6 +68,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [parsing](parsing.md) | How cheap can parsing and rendering be? Several fast paths, of which some were later removed |
 | [histories](histories.md) | Must an agent's whole history be rendered at each turn? Not where the template's syntax proves it safe |
 | [request-path](request-path.md) | How near its floor is a request? Agents' turns and refusals came nearer, and a seen chat hardly did |
+| [decoding-heads](decoding-heads.md) | How does an odd HTTP/2 head harm only its own stream? It is decoded to plain bytes, and checked afterwards |
 | [latency](latency.md) | What made the slowest 1%? Huge pages and the kernel's placing of threads, and no lock |
 | [allocator](allocator.md) | Which allocator? mimalloc. [many-cores](many-cores.md) has the later rule for huge pages |
 | [router-cpu](router-cpu.md) | Can a request's CPU be halved? It fell by an eighth. Its runners were **superseded** by [token-path](token-path.md) |
@@ -123,6 +124,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [one-window](one-window.md) | Which window does a request get? Its name's, which is declared or fixed by the first engines |
 | [finding-tokenisers](finding-tokenisers.md) | Whose tokeniser is a folder? The engine names it, and each is checked against the engine |
 | [bridge-parts](bridge-parts.md) | How is a bridge divided? Into its facts, its watch and its relay |
+| [strangers](strangers.md) | What does a bridge know of an engine after a silence? Nothing, until it has been listed and tried again |
 | [many-engines](many-engines.md) | Can one bridge serve many engines? Yes, with a task and links for each |
 | [groups](groups.md) | How do several bridges divide them? By rendezvous hashing |
 | [pods](pods.md) | How are engines found in Kubernetes? By label, and known by their pod's UID |
@@ -139,6 +141,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [store](store.md) | Which storage library? None: a catalog in memory and a log of our own replaced SQLite |
 | [store-eviction](store-eviction.md) | How do tenants share a store? By equal shares that yield to tenants who reuse blocks |
 | [store-membership](store-membership.md) | How are hits kept when stores join or leave? Stores both move chunks and ask each other |
+| [secrets-between-stores](secrets-between-stores.md) | How do stores tell two block secrets' chunks apart? Each chunk says which secret it is of |
 | [store-deletion](store-deletion.md) | What may delete a block? Only eviction, a purge or proven damage |
 | [store-restore](store-restore.md) | May a backup be copied into a running store? No longer: a restore is offline and verified |
 | [handover](handover.md) | What does a store's exit status say? 0 only if others have all its blocks |
@@ -158,6 +161,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [catching-up](catching-up.md) | When may a router serve? Once it has heard a copy that has every confirmed command |
 | [migrate](migrate.md) | Who reads old formats? One command, after one stop, and no running node |
 | [limits](limits.md) | How does a limit hold across routers? One router decides for each tenant, and another keeps a copy |
+| [passing-counts](passing-counts.md) | How do routers catch up on many counts? Each says what it lacks, and gets that in pages |
 | [people](people.md) | How do 500 people share a tenant? A provider is one more key, and a day's budget uses a minute's machinery |
 | [usage-and-traces](usage-and-traces.md) | Who used what? Keys have names, a command sums the log, and routers export spans |
 

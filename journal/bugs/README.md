@@ -989,3 +989,132 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [No command waits for a router that only a wiped node had heard of (open)](unheard_router_is_not_awaited.md)
 - [A busy engine computed prompts that a store held](busy_engine_stops_loading.md)
 - [A live worker stayed silent at every router](workers_share_an_incarnation.md)
+
+## Since 0.3.0
+
+- [A lowered limit leaves no room for SGLang's adaptive drafts (open)](adaptive_drafts_defeat_fitted_limit.md)
+- [An added store found the old block secret's blocks](added_store_finds_old_secrets_blocks.md)
+- [A waiting backlog filled a router's core](backlog_fills_a_core.md)
+- [A batch backlog kept other tenants' bodies out of a gateway's connections](batch_backlog_blocks_gateways_bodies.md)
+- [SGLang refuses a batch whose limit was lowered (open)](batch_limit_is_not_fitted.md)
+- [A quick cancel leaves its estimate charged until midnight (open)](cancel_between_cells_spends_budget.md)
+- [A cell's copy had only the old block secret's blocks](cell_copy_has_old_secrets_blocks.md)
+- [Blocks that are stored late get no copy in another cell (open)](cell_copy_is_never_made.md)
+- [`check` passes paths that do not exist (open)](check_passes_missing_paths.md)
+- [The password of a URL was printed](check_prints_engine_password.md)
+- [A test's client hid a refusal that came in time](client_hides_refusal_in_pause_test.md)
+- [The successor of a llama.cpp with no owner was never tried](cold_pass_outlives_its_engine.md)
+- [A completion ignores `max_completion_tokens` on an engine (open)](completion_ignores_newer_limit.md)
+- [A client's `user` became a formula in a bill](csv_formula_after_semicolon.md)
+- [An answer that was cut was logged as answered](cut_answer_is_logged_as_answered.md)
+- [A call that ended within its first argument was given `{}`](cut_call_gets_empty_arguments.md)
+- [A cut call with `</think>` in an argument looked whole](cut_call_with_think_tag_looks_whole.md)
+- [With many daily budgets, all routers stalled each other](daily_budgets_stall_all_routers.md)
+- [A pause lengthens the minute of a router that died in it (open)](dead_routers_counts_are_redated.md)
+- [A drain bills a long prompt at every engine, and never moves it (open)](drain_bills_but_never_moves.md)
+- [A drained engine gets work if it returns with more ranks (open)](drain_lost_with_new_ranks.md)
+- [A drain silences a stream that has no version (open)](drain_silences_flowing_stream.md)
+- [A batch to embed is counted past its deadline (open)](embedding_batch_is_counted_past_deadline.md)
+- [Embeddings as bytes came without their shapes](embedding_bytes_lose_metadata.md)
+- [With no engine in its file, `up` served their model from stand-ins](empty_engine_list_starts_stand_ins.md)
+- [A token that is signed with ES512 gets 401 (open)](es512_token_is_refused.md)
+- [A refusal for an estimate says that the budget is spent (open)](estimate_refuses_under_budget.md)
+- [An `up` whose own engine was down killed a router that served](failed_start_kills_serving_router.md)
+- [A faulty peer could abort a router, or fill its memory](faulty_peers_abort_routers.md)
+- [Log lines stayed in the folder of a router that `up` no longer started](fewer_routers_strand_log_lines.md)
+- [A long prompt that fits tours the engines while it is counted (open)](fitting_prompt_tours_while_counted.md)
+- [An unstreamed chat on SGLang lost log-probabilities](folded_chat_loses_logprobs.md)
+- [A whole response lacked fields that were not null](folded_response_loses_fields.md)
+- [A forced answer comes back in more tokens (open)](forced_answer_is_respelt.md)
+- [A full router cut the ends of answers](full_router_cuts_answers_end.md)
+- [A router with a full disk left the list, and forgot that](full_router_forgets_that_it_left.md)
+- [The page of flags differed between machines](help_depends_on_memory.md)
+- [A key whose name is hidden has no person's limits (open)](hidden_key_name_escapes_limits.md)
+- [A sampled stream cannot move after a hidden token (open)](hidden_token_ends_sampled_stream.md)
+- [A prompt that can never fit is told that engines are busy (open)](huge_prompt_is_called_overload.md)
+- [SGLang calls a chat with images too long (open)](images_defeat_fitted_limit.md)
+- [An interrupted `load` calls a hung cluster within the limits (open)](interrupted_load_hides_hang.md)
+- [An engine that joined a bridge with no free files aborted it](joining_engine_aborts_full_bridge.md)
+- [`tenant add KEY` made a key a tenant's name](key_as_name_is_printed.md)
+- [A new key loses a comment under a provider's claims (open)](key_edit_drops_comment.md)
+- [`add-key` passed a tenant's people to another tenant](key_edit_reorders_tenants.md)
+- [A killed router's open requests are never billed (open)](killed_router_loses_open_bills.md)
+- [A late purge after a new secret (does not happen)](late_purge_after_new_secret.md)
+- [Later turns do not mend a cell's copy (open)](later_turns_never_mend_cell_copy.md)
+- [A busy conversation loses its cell's copy (open)](live_conversation_loses_its_cell_copy.md)
+- [Two long prompts end every answer of a default llama.cpp (open)](llama_slots_share_one_window.md)
+- [A bridge that could start no thread aborted](loads_abort_bridge_without_threads.md)
+- [A logout token signed its person in](logout_token_is_accepted.md)
+- [A chat with log-probabilities cannot move within a character (open)](logprobs_stream_dies_at_split_character.md)
+- [Kimi's id for a long tool's name came back garbled](long_call_id_comes_back_garbled.md)
+- [Counting an overlong prompt freezes SGLang (open)](long_prompts_count_freezes_sglang.md)
+- [Removed keys work again once every ledger is lost (no fix)](lost_ledgers_revive_keys.md)
+- [A request that is sent again without its image counts twice (open)](mended_request_is_logged_twice.md)
+- [Migrating a folder that did not exist succeeded](missing_folder_is_migrated.md)
+- [A move deleted the new block secret's blocks](move_deletes_new_secrets_blocks.md)
+- [A moved answer ended with the opening of its stop string](moved_answer_keeps_half_of_stop.md)
+- [A key that was moved to `revoked_keys` went on working](moved_key_works_in_bad_file.md)
+- [A stream leaves a bridge that soon returns, and is long silent (open)](moved_stream_silent_for_51s.md)
+- [A key that has just been printed gets a 401 for up to half a second (open)](new_key_is_refused_at_first.md)
+- [An event whose choice was a list aborted its bridge](odd_event_aborts_bridge.md)
+- [An odd or long head ended an HTTP/2 connection](odd_header_ends_h2_connection.md)
+- [A spent budget refuses just after midnight (open)](old_day_refuses_after_midnight.md)
+- [A limit is not lowered for vLLM 0.31 (open)](older_vllm_limit_is_not_fitted.md)
+- [A provider's last key worked after it was withdrawn](only_key_outlasts_withdrawal.md)
+- [Open streams keep buffers that are not counted (open)](open_streams_keep_uncounted_buffers.md)
+- [Another model answered after a silent outage](other_model_answers_after_cut.md)
+- [A day's first request passes any budget (open)](oversized_request_passes_day_budget.md)
+- [A pause lengthens another cell's minutes (open)](paused_cell_keeps_minutes_too_long.md)
+- [A plain answer gains `<think>` (open)](plain_answer_gains_think_tag.md)
+- [A prefetch has no rate-limit headers (open)](prefetch_lacks_limit_headers.md)
+- [A prefill was refused on SGLang](prefill_is_refused_on_sglang.md)
+- [A prune misses a name that only workers hold, if it left the file before the router first ran (open)](prune_leaves_workers_caches.md)
+- [Reasoning items were joined again and again](reasoning_items_are_joined_again_and_again.md)
+- [A cell that had lost its folder took removed keys](rebuilt_cell_takes_removed_keys.md)
+- [A first host that had lost its disk began a second cluster](rebuilt_first_host_splits_cluster.md)
+- [A refusal had no line at a router that was killed seconds later](refusal_line_lost_at_kill.md)
+- [An engine that is listed again serves nobody until its open answers end (open)](relisted_engine_stays_out.md)
+- [A cluster that never had a tenant confirmed its removal](removal_confirmed_by_wrong_cluster.md)
+- [A renamed cell's usage counts twice (open)](renamed_cell_doubles_budget.md)
+- [A sampled chat cannot move among lines that begin alike (open)](repeated_code_ends_sampled_stream.md)
+- [A restart renews what was spent in a cell that has gone (open)](restart_forgets_other_cells_day.md)
+- [A heir confirmed copies, and then evicted them and its own blocks](retire_overfills_short_heir.md)
+- [A store retired with blocks that it had never read](retire_skips_unread_segment.md)
+- [An engine that is listed again gets no work (open)](returned_engine_stays_out.md)
+- [A stream that returns to an engine is billed for its hits (open)](returning_stream_billed_twice.md)
+- [Giving an engine a role cuts its open answers (open)](role_edit_cuts_answers.md)
+- [`up --config` ignored edits of its engines after their owner's key was rotated](rotated_owner_freezes_engine_list.md)
+- [A second `init` in one shell gave two cells one id](second_init_repeats_the_id.md)
+- [A stream's second move aborted bridges](second_move_aborts_bridge.md)
+- [A repeatable chat with a stop string cannot move after 64 tokens (open)](seeded_stream_with_stop_cannot_move.md)
+- [A short answer fails between its last token and its usage (open)](short_answer_fails_after_last_token.md)
+- [A slow provider was never heard](slow_provider_locks_people_out.md)
+- [A stream that began slowly dies with its only lost engine (open)](slow_start_spends_streams_move.md)
+- [`status` forgets a dead store when the router restarts (open)](status_forgets_dead_store.md)
+- [A steady HTTP/2 reader lost accepted answers](steady_reader_loses_streams.md)
+- [A stop sequence in the thinking left a message with no text](stop_in_thinking_loses_answer.md)
+- [A message with tools and a stop sequence cannot move (open)](stop_sequence_binds_stream.md)
+- [A stop string stays in the call that it cuts (partly open)](stop_string_stays_in_arguments.md)
+- [A client's stop token left text in a streamed chat](stop_token_leaves_its_text.md)
+- [A cell that stops leaves its last estimates charged (open)](stopping_cell_keeps_estimates.md)
+- [A stand-in exited with 0 and its last writes undone](stopping_worker_drops_writes.md)
+- [A store does not measure its blocks' own disk (open)](store_measures_the_wrong_disk.md)
+- [Two stores on one folder of blocks deleted each other's](stores_on_one_blocks_disk_delete_each_others.md)
+- [An error of llama.cpp's stream fails an unstreamed chat (open)](stream_error_fails_whole_chat.md)
+- [A stream's header gives a forecast of its hits (open)](stream_header_miscounts_hits.md)
+- [A `suffix` defeats the fitted limit (open)](suffix_defeats_fitted_limit.md)
+- [A template's refusal was replaced by a false one](templates_refusal_is_hidden.md)
+- [One request's thinking budget changed other requests' answers](thinking_budget_changes_others.md)
+- [Two cells both call an unspent budget spent (open)](two_cells_refuse_unspent_budget.md)
+- [Two providers' people with one `sub` are one person (open)](two_providers_share_a_person.md)
+- [An answer that changes cells counts its output twice (open)](two_tries_output_counts_twice.md)
+- [A removal that was never sent prevented rotations](unsent_removal_blocks_rotation.md)
+- [An unstreamed answer begins again when its home is cut off (open)](unstreamed_answer_restarts_in_other_cell.md)
+- [An unverified address admitted a stranger to a tenant](unverified_email_enters_tenant.md)
+- [`up` exited with 0 after a store's handover had failed](up_hides_failed_handover.md)
+- [`up` killed a bridge that was still draining](up_kills_draining_bridge.md)
+- [A waiting router does not save a `forget` (open)](waiting_router_does_not_save_forget.md)
+- [An alias took the name of a withheld adapter](withheld_adapter_is_taken_for_alias.md)
+- [A router that woke carried out an order whose command had long failed](woken_router_replays_old_command.md)
+- [A router that woke took tokens of a withdrawn key](woken_router_takes_withdrawn_key.md)
+- [A migration under the wrong secret erased living caches](wrong_secret_at_migration_erases_caches.md)
