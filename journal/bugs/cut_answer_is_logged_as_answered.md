@@ -20,3 +20,5 @@
 **Cost.** One more write for a whole response of over 4 KiB, and for a stream whose last events are as long.
 
 **Test.** `test_an_answer_that_its_client_never_took_is_not_logged_as_answered`.
+
+**Still open.** What remains is `cut_answer_is_logged_as_answered` in the known issues. `test_another_cells_answer_that_its_client_never_took_is_not_logged_as_answered` is expected to fail. It shows the case of cells.

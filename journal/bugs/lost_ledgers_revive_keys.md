@@ -9,3 +9,5 @@
 **What limits it.** No such router serves until an operator runs `init`, whose help says this. `up` [no longer does that by itself](rebuilt_first_host_splits_cluster.md) beside an old secret. `tenant remove` deletes the entry, so the current file is safe unless `--keep-entry` was given.
 
 **Not built.** `tenant remove` also notes the closed term in `.FILE.terms`, which routers could read. That would help only where that file outlives the ledgers, and only the routers of its host.
+
+**Test.** `test_a_removed_key_stays_closed_if_only_the_tenants_files_folder_is_left`, which is expected to fail. It shows `lost_ledgers_revive_keys` in the one case that a fix could reach, where that note is left.

@@ -15,3 +15,5 @@
 **Cost.** A first start with `--cluster-secret-file` or `--cell-peers` takes 2 s more. A stray node with the secret and another id holds up commands until 10 s after it stops. In the third case the new router still serves: it cannot tell a forerunner from a stray node, and one of those must not stop a cluster.
 
 **Test.** `test_up_begins_no_cluster_beside_the_secret_of_an_earlier_one`, `test_up_with_a_given_secret_listens_before_it_begins_a_cluster` and `test_status_names_the_nodes_of_another_id_that_dial_this_cluster` in tests/clusters/test_second_lives.py.
+
+**Still open.** The third case is `rebuilt_router_serves_beside_rivals` in the known issues. `test_a_router_that_is_founded_anew_takes_no_removed_key_once_the_old_nodes_dial_it` is expected to fail.

@@ -30,3 +30,5 @@ With `--stores 0` and no store's folder, such an `up` still waits, since that lo
 **What remains** is a backup from when the router was the only member, and backups of two members that vouch for each other. No node in reach then knows of anyone to wait for.
 
 **Tests.** `test_a_router_on_a_snapshot_of_its_disk_takes_no_removed_key_while_its_store_is_down` was an expected failure, and passes. `test_the_last_router_waits_until_a_dead_store_is_forgotten` replaces the test that had it serve, and the random histories now end with the same check.
+
+**Still open.** What remains is `restored_members_serve_together` in the known issues. `test_two_members_on_backups_take_no_removed_key_while_a_third_is_down` is expected to fail. It restores a router and a store while a second store is down.

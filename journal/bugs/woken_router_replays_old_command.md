@@ -13,3 +13,5 @@ Looking for a closed socket would fail behind a proxy. The command's own clock m
 **Cost.** One more request for each order. Routers behind one admin address need clocks within a few seconds of each other. An order without a ticket, such as 0.3.0's, can still be carried out late, and so can a store's `/retire`. The order of a command that is interrupted stays valid for the rest of its 10 s.
 
 **Test.** `test_an_order_that_is_held_up_until_its_command_has_failed_is_not_carried_out` and `test_every_order_lapses_with_its_ticket`, in `tests/operations/test_orders.py`.
+
+**Still open.** An order without a ticket is `order_without_ticket_comes_late` in the known issues. `test_an_order_without_a_ticket_is_not_carried_out_after_a_long_pause` is expected to fail.
