@@ -57,7 +57,7 @@ ports, which adds one round trip for tenants that have limits. A person and a da
 | A request makes room under a limit, by ending or by using less than its estimate | Its last byte waits for one round trip to the arbiter, so that the client's next request finds that room. It waits up to 1.25 s, or 0.3 s if its client has already waited 4.3 s for a token, and not at all once the arbiter has been silent for 1.25 s |
 | The arbiter dies, or is silent for 1.25 s | The next router takes over |
 | A router has had no verdict for 3 s | It judges by its own copy |
-| A router has just started, or has stood still for 0.5 s | Before it starts a request that has limits, it waits up to 3 s for the others' counts, or up to 6 s for routers that show life. The others wait up to 1.75 s for it, for the tenants whose arbiter it is |
+| A router has just started, or has stood still for 0.5 s | Before it starts a request that has limits, it waits up to 3 s for the others' counts, or up to 6 s for routers that show life, and for as long as counts are still coming. The others wait up to 1.75 s for it, for the tenants whose arbiter it is |
 | A request has waited for its limits for 7 s in all | It waits no longer, and gets a 503 if its router still lacks the counts |
 | A router is killed | The requests that it had open remain charged at their estimates. Its streams from another cell's engines count as open for 9 s more, which is a [known issue](../README.md#known-issues) |
 | Routers cannot reach each other | Each group of them allows the whole limit rather than refuse requests, so a tenant can exceed it. A round trip that suddenly grows by over a second looks the same, which is a [known issue](../README.md#known-issues) |

@@ -23,10 +23,12 @@ That one rule replaced three: all counts on a new link, all at a waking, and a d
 
 - A router takes no second-hand counts of one that is linked to it, since they might overtake a change, which would then count twice.
 - A new link closes the old one's open requests. So a router sends its own counts from the oldest that has one open, if that is earlier.
-- 0.3.0's routers do not say what they lack. They are sent the teacher's own counts and those of departed routers, once on each link.
+- 0.3.0's routers do not say what they lack. They are sent everything once on each link, and then what departed routers left. What they pass on comes only once, so it is taken for an account of which nothing is known, as they do themselves.
 - Counts expire from a queue, a page at a time. Saving copies a page at a time, on its own thread.
 
 **What failed.** The first version still sent a restarted router most of its counts. Others linked to it before it had read its file. Worse, it would then have ignored their part of the file and believed that it had it. It now reads the file first.
+
+An independent test (by a model) then found [four regressions](bugs/paged_counts_go_missing.md).
 
 We left the rule for pauses as it was. A gap of 0.5 s can no longer come from the lock, and a waking costs one short message from each router.
 
@@ -48,4 +50,5 @@ In the second row, six requests and one got no response, which we take to be tho
 - Every save writes the whole file, for up to a twentieth of the time. That is probably most of the CPU above.
 - In cells, a router still looks at every account four times a second, though in pages and outside the locks. That was not timed.
 - Counts in a file of 0.3.0 are not known to be whole. Those of its departed routers are sent again on each new link, until midnight.
+- A link carries 2,048 days' counts in a round trip. So at 150 ms, a router with no file takes 11 s to get 150,000, and answers 503 meanwhile to requests that have limits.
 - A router with an empty folder can get a departed router's pages from several teachers at once.

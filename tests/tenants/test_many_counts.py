@@ -19,7 +19,11 @@ def add_a_departed_routers_day(file, says_what_it_lacks):
     counts = {account: day | {"version": at + 1} for at, account in enumerate(ACCOUNTS)}
     saved["replicas"].append({"router": 1, "clock": 0, "tenants": counts})
     wants = saved.pop("wants", {}) | {"1": PEOPLE + 1}
-    text = json.dumps(saved | ({"wants": wants} if says_what_it_lacks else {}))
+    write(file, saved | ({"wants": wants} if says_what_it_lacks else {}))
+
+
+def write(file, saved):
+    text = json.dumps(saved)
     file.write_text(f'{{"crc32":{crc32(text.encode())},"contents":{text}}}')
 
 
@@ -62,3 +66,17 @@ def test_a_router_that_returns_is_sent_what_it_missed_and_not_every_count(nodes,
 def test_counts_that_0_3_0_saved_reach_every_router(nodes):
     (first, _, last), _ = crowded(nodes, says_what_it_lacks=False)
     assert (statuses(first), statuses(last)) == ({200}, {429})
+
+
+@pytest.mark.usefixtures("noon")
+def test_a_router_whose_host_boots_with_a_fast_clock_gets_the_days_counts_again(nodes):
+    (other, rebooted), _ = proxied(nodes, 2, "requests_per_day = 1")
+    assert statuses(other) == {200}
+    rebooted.stop()
+    file = nodes.folder / rebooted.name / "usage.json"
+    saved = json.loads(file.read_text())["contents"]
+    saved["boot"][0] = "an earlier boot"
+    saved["unix_time"]["secs"] -= 24 * 60 * 60
+    write(file, saved)
+    rebooted.start().answers("/ready")
+    assert statuses(rebooted) == {429}

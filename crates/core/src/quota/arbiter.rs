@@ -120,7 +120,9 @@ impl Arbiter {
 
     fn take_in_span(&mut self, now: Time, Replica { router, clock, tenants }: Replica, span: Span) {
         let unknown = || Router { clocks: (now, clock), ..Router::default() };
-        if self.routers.entry(router).or_insert_with(unknown).touch != Touch::Lost {
+        let is_lost = self.routers.entry(router).or_insert_with(unknown).touch == Touch::Lost;
+        // A span comes again if it is still wanted. What has none may come only once.
+        if !is_lost && span != Span::default() {
             return;
         }
         let router = self.changing(router);
@@ -130,7 +132,8 @@ impl Arbiter {
             theirs.expire(clock);
             router.counts.update(tenant, |ours: &mut Usage| {
                 let is_empty = !ours.expire(clock);
-                if is_empty || (ours.version, ours.total) < (theirs.version, theirs.total) {
+                let is_older = (ours.version, ours.total) < (theirs.version, theirs.total);
+                if is_empty || is_lost && is_older {
                     *ours = theirs;
                 }
             });

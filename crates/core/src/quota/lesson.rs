@@ -19,6 +19,7 @@ pub struct Lesson {
     own: Option<Version>,
     /// Where the last page of each other router's counts ended.
     sent: BTreeMap<Incarnation, Version>,
+    has_taught_all: bool,
 }
 
 impl Lesson {
@@ -27,7 +28,12 @@ impl Lesson {
         let wanted = wants.map(|it| it.of(teacher)).unwrap_or_default();
         // The pupil has closed all requests of an earlier link.
         let open = arbiter.routers.get(&teacher).and_then(|it| it.counts.first_open());
-        Self { teacher, own: Some(open.map_or(wanted, |it| it.min(wanted))), sent: BTreeMap::new() }
+        Self {
+            teacher,
+            own: Some(open.map_or(wanted, |it| it.min(wanted))),
+            sent: BTreeMap::new(),
+            has_taught_all: false,
+        }
     }
 
     /// About one page in all, and whether the pupil then lacks nothing. It must have handled the
@@ -57,6 +63,7 @@ impl Lesson {
                 return (calls, false);
             }
         }
+        self.has_taught_all = true;
         (calls, true)
     }
 
@@ -67,8 +74,8 @@ impl Lesson {
             Some(wanted) if wanted < router.whole_to => Some(wanted),
             // What is not known to be whole can never satisfy it, and is sent once.
             Some(wanted) => Some(wanted.max(sent)),
-            // A pupil that does not say is taken to hear the same routers.
-            None => (router.touch == Touch::Lost).then_some(sent),
+            // A pupil that does not say gets everything once, and then what departed routers left.
+            None => (!self.has_taught_all || router.touch == Touch::Lost).then_some(sent),
         }
     }
 }

@@ -149,7 +149,7 @@ fn a_request_that_is_still_open_counts_again_on_the_next_link() {
 }
 
 #[test]
-fn a_pupil_that_does_not_say_what_it_wants_gets_the_teachers_and_the_departed_once() {
+fn a_pupil_that_does_not_say_what_it_wants_gets_each_count_once() {
     let mut routers = Routers::linked(3);
     (0..3).for_each(|it| routers.serve(it, 0..3000));
     routers.stop(2);
@@ -159,7 +159,18 @@ fn a_pupil_that_does_not_say_what_it_wants_gets_the_teachers_and_the_departed_on
         let Call::Replica(replica, _) = call else { panic!("{call:?}") };
         *sent.entry(replica.router.0).or_default() += replica.tenants.len();
     }
-    assert_eq!(sent, [(0, 3000), (2, 3000)].into());
+    assert_eq!(sent, [(0, 3000), (1, 3000), (2, 3000)].into());
+}
+
+#[test]
+fn a_dead_routers_last_counts_are_taken_from_a_teacher_that_sends_them_only_once() {
+    let mut routers = Routers::linked(3);
+    // Router 2 has yet to notice that this link is dead.
+    routers.links.remove(&(0, 2));
+    routers.serve(0, 0..1);
+    let replica = routers.arbiters[&1].replicas_of(NOW, &"0".into()).remove(0);
+    routers.call(1, 2, Call::Replica(replica, Span::default()));
+    assert_eq!(routers.used(2, 0)[0], 1);
 }
 
 #[test]

@@ -147,7 +147,13 @@ impl Quotas {
                 state.review_informing();
                 (None, None)
             }
-            Call::Replica(..) | Call::Change(..) => (None, None),
+            // Nobody knows this router's usage better than it does.
+            Call::Replica(replica, _) if replica.router == state.me => return Some(None),
+            Call::Replica(..) => {
+                state.callers.get_mut(&from)?.taught_at = clock::now();
+                (None, None)
+            }
+            Call::Change(..) => (None, None),
         };
         let verdict = asked.zip(state.arbiter.handle(clock::now(), from, call));
         Some(verdict.map(|(id, verdict)| Reply::Verdict(id, verdict)).or(reply))
@@ -173,7 +179,12 @@ impl State {
         if may_have_lapsed || self.others.is_none_or(|others| self.peers.len() < others) {
             time = time.min(now - INFORMING_TIME);
         }
-        let time = time.max(now - FAR_INFORMING_TIME).min(self.woke_at);
+        let is_teaching =
+            |it: &Caller| it.informed_to < self.woke_at && now - it.taught_at < SILENCE;
+        if !self.callers.values().any(is_teaching) {
+            time = time.max(now - FAR_INFORMING_TIME);
+        }
+        let time = time.min(self.woke_at);
         self.informed_to.send_if_modified(|old| std::mem::replace(old, time.max(*old)) < time);
     }
 
@@ -181,7 +192,8 @@ impl State {
         // A `Close` may be lost with an earlier link. The replicas say what is still open.
         self.arbiter.left(router);
         let link = LinkId(self.next_id());
-        self.callers.insert(router, Caller { link, informed_to: Time::ZERO });
+        self.callers
+            .insert(router, Caller { link, informed_to: Time::ZERO, taught_at: Time::ZERO });
         link
     }
 
@@ -213,6 +225,19 @@ mod tests {
     use quillpath_core::quota::{Change, Limits, RequestId, Second, Version};
 
     use super::*;
+
+    #[test]
+    fn a_router_is_not_informed_while_its_first_pages_are_still_coming() {
+        let (quotas, teacher) = (Quotas::new(), Incarnation(1));
+        let mut state = quotas.state.lock();
+        state.woke_at = clock::now() - FAR_INFORMING_TIME;
+        state.called_by(teacher);
+        for (silence, is_informed) in [(Duration::ZERO, false), (SILENCE, true)] {
+            state.callers.get_mut(&teacher).unwrap().taught_at = clock::now() - silence;
+            state.review_informing();
+            assert_eq!(state.is_informed(), is_informed);
+        }
+    }
 
     #[test]
     fn a_request_whose_end_was_lost_with_a_link_is_not_open_on_the_next() {

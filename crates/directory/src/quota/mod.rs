@@ -44,7 +44,8 @@ pub const DECISION_TIME: Duration = Duration::from_secs(7);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a router waits to be informed by the others, some of which may be dead.
 const INFORMING_TIME: Duration = Duration::from_secs(3);
-/// How long it waits for those that show life, and so are only far away.
+/// How long it waits for those that show life, and so are only far away, unless their
+/// counts are still coming.
 const FAR_INFORMING_TIME: Duration = Duration::from_secs(6);
 /// After standing still for this long, its list of routers may have lapsed.
 const LONG_SLEEP: Duration = Duration::from_secs(10);
@@ -90,6 +91,8 @@ struct State {
 struct Caller {
     link: LinkId,
     informed_to: Time,
+    /// When its last page of counts came.
+    taught_at: Time,
 }
 
 struct Peer {

@@ -36,11 +36,10 @@ struct Saved {
 }
 
 impl Saved {
-    fn age(&self) -> Duration {
-        match (&self.boot, boot()) {
-            (Some((then, saved_at)), Some((this, now))) if *then == this => now - *saved_at,
-            _ => unix_time().saturating_sub(self.unix_time),
-        }
+    /// `None` unless it was saved since this host booted.
+    fn sure_age(&self) -> Option<Duration> {
+        let ((then, saved_at), (this, now)) = (self.boot.as_ref()?, boot()?);
+        (*then == this).then(|| now - *saved_at)
     }
 }
 
@@ -57,11 +56,15 @@ impl Quotas {
         let file = StateFile::new(folder, FILE);
         file.set_aside_if_damaged()?;
         let saved: Saved = file.load()?;
-        let age = saved.age();
+        let sure_age = saved.sure_age();
+        let age = sure_age.unwrap_or_else(|| unix_time().saturating_sub(saved.unix_time));
         for replica in saved.replicas {
             self.state.lock().arbiter.take_in(clock::now(), replica.aged(age));
         }
-        self.state.lock().arbiter.has_copy(&saved.wants);
+        // A wrong wall clock may have expired what still counts, so others must then send it all.
+        if sure_age.is_some() {
+            self.state.lock().arbiter.has_copy(&saved.wants);
+        }
         Ok(UsageFile(file))
     }
 
