@@ -10,6 +10,6 @@
 
 The first version looked only after `://`. The test then showed that the HTTP library logs `user:password@host` with no scheme.
 
-**Cost.** The log's own thread scans each line. Any other word of the form `a:b@c` is shortened too.
+**Cost.** The log's own thread scans each line. In errors and the log, any other word of the form `a:b@c` is shortened too. At first [commands' results lost such names](request_mangles_names.md) as well.
 
 **Test.** `test_no_command_prints_the_password_of_a_url` and `test_no_level_of_the_log_has_the_password_of_the_traces_receiver` in tests/tenants/test_secrets_in_output.py.

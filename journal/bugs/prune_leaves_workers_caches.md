@@ -6,7 +6,7 @@
 
 **Cause.** Only stores were asked for names. Workers and engines cannot say whose blocks they hold.
 
-**Fix.** Each router now keeps the names that its tenants file has had, in `listed-names.json`, and a prune adds those that have left. A name is dropped once it is removed, or purged after a prune has found it. The router's table of served names would not do: it has only its own requests, loses some, and ends at a restart.
+**Fix.** Each router now keeps the names that its tenants file has had, in `listed-names.json`, and a prune adds those that have left. A name is dropped once it is removed, or purged after a prune has found it, so a prune [asks every router](pruned_name_is_listed_again.md). The router's table of served names would not do: it has only its own requests, loses some, and ends at a restart.
 
 A name that left the file before the router's folder had this list is still missed, unless a store holds it. So is one that only some cells have had: a first version took each cell's word alone, and erased a tenant that another cell still listed. To end that, the list must be in the ledger, or routers must pass it on.
 

@@ -10,7 +10,7 @@
 
 - `up` drafts its id before it makes a secret. So a secret with no id beside it is an earlier cluster's, and `up` refuses. A migration and an added cell may still mint one.
 - With a secret that a flag gives, it first listens for 2 s at its router's address, and refuses if a node proves the secret and names an id.
-- If the cluster splits all the same, as when the other hosts were down, their nodes make `status` degraded and commands fail once they dial.
+- If the cluster splits all the same, as when the other hosts were down, their nodes make `status` degraded and commands fail once they dial. [Another cell's nodes](shifted_cell_is_called_a_rival.md) do not count, and [a router that joins](rival_router_goes_unnoticed.md) is still missed.
 
 **Cost.** A first start with `--cluster-secret-file` or `--cell-peers` takes 2 s more. A stray node with the secret and another id holds up commands until 10 s after it stops. In the third case the new router still serves: it cannot tell a forerunner from a stray node, and one of those must not stop a cluster.
 

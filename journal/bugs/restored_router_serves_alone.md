@@ -23,7 +23,7 @@ With `--stores 0` and no store's folder, such an `up` still waits, since that lo
 
 **That left** a snapshot of the disk, a copy that keeps no times, and a file system with no times of birth. Such a router has exactly the files, and hears exactly the nodes, that it would if its folder were current and the store dead. We had held that it must serve then, or one dead node stops the cluster.
 
-**Fix.** It waits in both histories, and the timer is gone. A router serves once another listed member vouches for the ledger, once a node runs under every member's name, or once the silent ones are forgotten. The word of just any node with a ledger no longer counts. Times of birth now only keep a copy from vouching for others.
+**Fix.** It waits in both histories, and the timer is gone. A router serves once another listed member vouches for the ledger, once a node runs under every member's name, or once the silent ones are forgotten. The word of just any node with a ledger no longer counts. Times of birth now only keep a copy from vouching for others. The timer had also hidden that [routers at new addresses could not meet](moved_routers_never_meet.md).
 
 **Cost.** A router that restarts while every other router and store is down serves nobody until one returns, or until `node forget`. With two routers and no store, losing one for good and restarting the other needs that command. Any one live member is enough, so larger clusters rarely meet this. After a change of the cluster secret, a router also waits until another member has the new one.
 

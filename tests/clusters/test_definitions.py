@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from clients import expected, quillpath
 from cluster import ROOT, binary, eventually, up
-from fleet import Fleet, ask, live_at, status_of
+from fleet import Fleet, ask, known_bug, live_at, promise, status_of
 from tenancy import awaits, forget
 
 PROMPT = list(range(1, 40))
@@ -199,25 +199,45 @@ def test_a_router_joins_every_address_of_a_name(nodes, tmp_path):
     assert ask(new.answers("/ready"), PROMPT).text == RIGHT
 
 
-def test_a_fast_clock_does_not_undo_a_later_definition_that_is_confirmed(nodes, fast_clock):
-    def redefine(router, worker):
-        return quillpath("redefine", "--like", worker.name, "--admin", router.admin)
+def redefine_like(router, worker):
+    return quillpath("redefine", "--like", worker.name, "--admin", router.admin)
 
+
+def test_a_fast_clock_does_not_undo_a_later_definition_that_is_confirmed(nodes, fast_clock):
+    fast = nodes.router(env=fast_clock)
+    other = nodes.router("--join", fast.listen)
+    right, store = nodes.worker(), nodes.store()
+    nodes.ready(), other.kill(), store.kill(), right.kill()
+    odd = nodes.worker("--profile", "full")
+    eventually(lambda: odd.name in misconfigured(fast), "the odd worker to dial")
+    assert awaits(redefine_like(fast, odd), other.name)
+    fast.kill(), odd.kill(), other.start(), store.start(), right.start().answers("/ready")
+    assert awaits(redefine_like(other, right), fast.name)
+    fast.start().answers("/ready")
+    eventually(lambda: redefine_like(other, right).returncode == 0, "the repeat")
+    assert odd.start().says("turned this node away")
+    answers_rightly(fast), answers_rightly(other)
+
+
+@known_bug("forgotten_fast_clock_undoes_definition")
+def test_a_forgotten_routers_fast_clock_does_not_undo_a_confirmed_definition(nodes, fast_clock):
     fast = nodes.router(env=fast_clock)
     other = nodes.router("--join", fast.listen)
     right = nodes.worker()
     nodes.ready(), other.kill(), right.kill()
     odd = nodes.worker("--profile", "full")
     eventually(lambda: odd.name in misconfigured(fast), "the odd worker to dial")
-    assert awaits(redefine(fast, odd), other.name)
+    assert awaits(redefine_like(fast, odd), other.name)
     fast.kill(), odd.kill(), other.start().answers("/live")
     assert forget(other, fast.name) == 0
     right.start().answers("/ready")
-    assert redefine(other, right).returncode == 0
-    fast.start().answers("/ready")
-    eventually(lambda: redefine(other, right).returncode == 0, "the repeat")
-    assert odd.start().says("turned this node away")
-    answers_rightly(fast), answers_rightly(other)
+    assert redefine_like(other, right).returncode == 0
+    answers_rightly(other)
+    fast.start().answers("/live"), odd.start()
+    eventually(lambda: misconfigured(other), "one of the two workers to be turned away")
+    # Only routers that have each other's ledgers confirm this.
+    eventually(lambda: fast.call("/purge", {"tenant": "other"}).status == 200, "both to meet")
+    promise((seen := outcomes(other)) == {RIGHT}, seen)
 
 
 def test_routers_that_expect_different_profiles_agree_on_one_when_they_meet(nodes, fast_clock):

@@ -101,8 +101,8 @@ def test_a_namesakes_folder_is_refused_and_none_of_its_orders_holds(nodes, role)
     assert purge(router, "acme").returncode == 0
 
 
-@pytest.mark.parametrize("role", ["router", "store", "worker"])
-def test_a_namesakes_link_is_refused_by_both_ends(nodes, role):
+def stranger_dials(nodes, role):
+    """Gives a router, a namesake's node that both ends have refused, and the namesake's id."""
     router, *_ = start(nodes)
     start(other := namesake(nodes))
     assert purge(other["router-0"], "acme").returncode == 0
@@ -118,10 +118,23 @@ def test_a_namesakes_link_is_refused_by_both_ends(nodes, role):
         stranger = other[f"{role}-0"].restart(flag, router.listen, "--name", "stranger")
     assert all(it.says(nodes.cluster_id, other.cluster_id) for it in (stranger, router))
     assert "stranger" not in live_at(router) and cached(router, "a", PROMPT) == WHOLE
-    if role != "router":
-        assert awaits(purge(router, "other"), other.cluster_id)
+    return router, stranger, other.cluster_id
+
+
+@pytest.mark.parametrize("role", ["router", "store", "worker"])
+def test_a_namesakes_link_is_refused_by_both_ends(nodes, role):
+    router, stranger, _ = stranger_dials(nodes, role)
     stranger.kill()
     eventually(lambda: purge(router, "other").returncode == 0, "the stranger to be gone")
+
+
+@pytest.mark.parametrize(
+    "role",
+    [pytest.param("router", marks=known_bug("rival_router_goes_unnoticed")), "store", "worker"],
+)
+def test_a_purge_fails_while_a_namesake_dials(nodes, role):
+    router, _, theirs = stranger_dials(nodes, role)
+    promise(awaits(done := purge(router, "other"), theirs), done)
 
 
 def test_an_empty_router_serves_nobody_until_its_store_brings_the_ledger(nodes):

@@ -114,6 +114,17 @@ def test_a_prune_erases_what_only_workers_hold(nodes, leaves):
     assert [cached(router, key, PROMPT) for key in "ao"] == [0, 1024]
 
 
+def test_a_name_that_was_pruned_at_one_router_is_not_listed_at_another(nodes):
+    list_keys(nodes, acme=["a"], other=["o"])
+    first = nodes.router()
+    second, _ = nodes.router("--join", first.listen), nodes.worker()
+    nodes.ready()
+    cached(second, "a", PROMPT), change(nodes, first, other=["o"])
+    eventually(lambda: not takes(second, "a"), "the edit to be read by both")
+    assert "Purged 1 name" in tenant(nodes, "prune", "--yes", "--admin", first.admin)
+    assert "nothing to prune" in tenant(nodes, "prune", "--admin", second.admin)
+
+
 @known_bug("prune_leaves_workers_caches")
 def test_a_prune_erases_a_name_that_left_the_file_before_its_router_had_a_folder(nodes):
     list_keys(nodes, acme=["a"], other=["o"])

@@ -8,7 +8,7 @@ import pytest
 from clients import quillpath
 from cluster import eventually
 from fleet import metric
-from tenancy import list_keys, takes, tenant
+from tenancy import list_keys, send, takes, tenant
 from test_traces import Receiver, traced
 from test_usage import line
 
@@ -47,6 +47,16 @@ def test_no_command_prints_the_password_of_a_url(tmp_path, url):
         quillpath("check", "up", url),
     ]:
         assert (said := done.stdout + done.stderr) and PASSWORD not in said, done
+
+
+def test_a_name_is_not_taken_for_a_password(nodes):
+    list_keys(nodes, acme="keys = [{key = 'sk-a', name = 'sso:ann@example.com'}]")
+    router, _ = nodes.router(), nodes.worker()
+    nodes.ready()
+    assert send(router, "sk-a", [1]).status == 200
+    eventually(lambda: nodes.logged(router), "the request's line")
+    log = nodes.folder / f"{router.name}.requests"
+    assert "sso:ann@example.com" in quillpath("request", nodes.logged(router)[0]["id"], log).stdout
 
 
 @pytest.mark.parametrize("protocol", ["http/protobuf", "grpc"])

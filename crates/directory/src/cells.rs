@@ -95,7 +95,20 @@ impl Directory {
                  removals fail until they are stopped, or each cell has one --cluster-id of its own."
             )
         };
-        self.purging.get().into_iter().flat_map(|it| it.network.rivals().all()).map(say).collect()
+        self.rivals().into_iter().map(say).collect()
+    }
+
+    /// Another cell's nodes are none. They may dial an address that was once their own router's, and
+    /// a command awaits their cell anyway.
+    pub(super) fn rivals(&self) -> Vec<Arc<str>> {
+        let Some(purging) = self.purging.get() else { return Vec::new() };
+        let (ledger, own) = (self.ledger.get(), self.cell());
+        let disks = &ledger.members.disks;
+        purging.network.rivals().all_but(|cluster| {
+            let there = Here { cluster, cell: own.clone() };
+            let mut members = disks.listed().filter(|it| it.disk().is_some() && there.has(it));
+            members.any(|it| disks.cell_of(it) != &*own)
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use futures_util::future::{BoxFuture, join, join_all};
+use futures_util::future::{BoxFuture, join_all, join3};
 use quillpath_core::TenantTag;
 use quillpath_core::wire::{FromRouter, Leftovers, Stock, ToRouter};
 use tokio::task::spawn_blocking;
@@ -69,7 +69,11 @@ impl Directory {
         self.informed().await;
         let cells = self.cells.get().map(|it| it.routers()).unwrap_or_default();
         let asking = cells.into_iter().map(|(cell, routers)| self.leftovers_of(cell, routers));
-        let (mut all, others) = join(self.leftovers_or_pending(), join_all(asking)).await;
+        // Only a router that has been asked takes the purge that follows for the end of a name.
+        let peers = self.purging.get().map(|it| self.other_routers(&it.network));
+        let telling = self.leftovers_of(self.cell(), peers.unwrap_or_default());
+        let (mut all, others, _) =
+            join3(self.leftovers_or_pending(), join_all(asking), telling).await;
         let reports = others.iter().chain([&all]);
         let unlisted: Vec<HashSet<_>> =
             reports.map(|cell| cell.names.iter().map(|it| it.tag).collect()).collect();

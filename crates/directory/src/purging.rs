@@ -105,14 +105,14 @@ impl Directory {
     }
 
     async fn confirm_purge(&self) -> Confirmations {
-        let Some(Purging { disk, forget, network, .. }) = self.purging.get() else {
+        let Some(Purging { disk, forget, .. }) = self.purging.get() else {
             return Confirmations::default();
         };
         self.informed().await;
         let mut confirmations = tokio::join!(forget(), self.confirmations()).1;
         confirmations.disks.extend(confirmations.is_saved.then(|| disk.clone()));
         confirmations.pending.extend(self.hearing.problems().into_keys());
-        confirmations.pending.extend(network.rivals().all());
+        confirmations.pending.extend(self.rivals());
         Confirmations {
             cells: self.cell_names(),
             by: Some(self.cell()),

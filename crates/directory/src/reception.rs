@@ -31,6 +31,8 @@ const QUEUED_WORKER_PARTS: usize = 48;
 const QUEUED_STORE_PARTS: usize = 16;
 /// Once a node has closed its stream link, the time for its last updates to be read.
 const LAST_WORDS: Duration = Duration::from_millis(250);
+/// The time to read what a node has sent while its hello was held.
+const READING_TIME: Duration = Duration::from_millis(10);
 
 pub type Link = (Sender<FromRouter>, Receiver<ToRouter>);
 
@@ -198,6 +200,15 @@ impl Reception {
         }
     }
 
+    /// A node that must be turned away may be the only one to know where the awaited routers are.
+    async fn hear_of_routers(&self, receiver: &mut Receiver<ToRouter>) {
+        while let Some(message) = receiver.recv().await {
+            if let ToRouter::Routers(routers) = message {
+                self.directory.members.lock().vouch(routers, clock::now());
+            }
+        }
+    }
+
     async fn run(self: Arc<Self>, mut link: Link) {
         let (directory, welcomed) = (&*self.directory, clock::now());
         let Some((mut node, (theirs, outline), (orders, updates))) =
@@ -224,6 +235,9 @@ impl Reception {
         if let Err(reason) =
             directory.hear_hello(&node, has_whole_secret, hello, &self.network).await
         {
+            if has_whole_secret && !directory.has_caught_up() {
+                _ = timeout(READING_TIME, self.hear_of_routers(&mut receiver)).await;
+            }
             return turn_away(reason);
         }
         directory.enrol_newcomer(&mut node, theirs.nonce().is_some());

@@ -24,7 +24,8 @@ macro_rules! remark {
 pub(crate) use {remark, say};
 
 pub fn line(text: Arguments<'_>) {
-    if let Err(error) = writeln!(stdout(), "{}", crate::passwords::hide(&text.to_string())) {
+    if let Err(error) = writeln!(stdout(), "{}", crate::passwords::hide_in_urls(&text.to_string()))
+    {
         FAILURE.get_or_init(|| error);
     }
 }

@@ -5,13 +5,22 @@ use clap::error::{ContextKind, ContextValue};
 const SCHEME_END: &str = "://";
 const HIDDEN: &str = "...";
 
+/// For a command's results, in which a word like `sso:ann@example.com` is somebody's name.
+pub fn hide_in_urls(text: &str) -> String {
+    hide_from(text, |_| None)
+}
+
+/// For errors and the log, where a slip or a library may leave `user:password@host` with no scheme.
 pub fn hide(text: &str) -> String {
+    hide_from(text, |word| Some(word.split('@').next()?.find(':')? + 1))
+}
+
+/// `bare_start` says where a password begins in a word with no scheme.
+fn hide_from(text: &str, bare_start: fn(&str) -> Option<usize>) -> String {
     let mut shown = String::with_capacity(text.len());
     for word in text.split_inclusive(|it: char| it.is_whitespace() || it == '"') {
         for (number, piece) in word.split(SCHEME_END).enumerate() {
-            // Libraries also log `user:password@host` with no scheme.
-            let before_host = piece.split('@').next().unwrap_or_default();
-            let start = if number > 0 { Some(0) } else { before_host.find(':').map(|at| at + 1) };
+            let start = if number > 0 { Some(0) } else { bare_start(piece) };
             shown += if number > 0 { SCHEME_END } else { "" };
             // A password may hold a `/` or an `@` that should have been escaped.
             match start.zip(piece.rfind('@')) {

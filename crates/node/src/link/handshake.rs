@@ -180,7 +180,7 @@ impl Credentials {
         if let Some(theirs) = heard.cluster.filter(|_| !dialling && !heard.is_abroad)
             && self.cluster.get().is_none_or(|ours| is_joining && *ours != theirs)
         {
-            self.rivals.note(format!("nodes of the cluster {theirs}"));
+            self.rivals.note_cluster(theirs);
         }
         let both = heard.cluster.zip(self.cluster.get()).filter(|(theirs, ours)| theirs != *ours);
         if let Some((theirs, ours)) = both.filter(|_| !is_abroad && !heard.is_abroad) {

@@ -31,6 +31,7 @@ pub fn run(Args { words }: Args) -> anyhow::Result<()> {
     }
     let settings = cli.origin.iter().flat_map(|it| &it.config.settings);
     for flag in settings.flat_map(|it| &it.flags) {
+        let flag = &crate::passwords::hide(flag);
         // Its value may be a key.
         say!("{}", if flag.starts_with("--engine-owner=") { "--engine-owner=..." } else { flag });
     }
