@@ -20,4 +20,4 @@ A twin now tells routers its plain hash itself. Before, the plain chunk had to b
 
 **What it costs.** A byte of memory for each run, about 20 bytes for each segment and change of secret, and a byte in each offer and write. A worker's read, offer or write looks its chunk up once more. None of that was timed.
 
-**What is left.** Nothing says whose the runs are that 0.3.0 took, or moved after a rollback. They behave as they did there, so two such chunks can still pass for each other. A chunk with a known secret never counts as held by one of them: it goes to the twin. So with `--store-copies`, what is written during a rolling upgrade may be kept twice until it is evicted. A store of 0.3.0 serves a new twin, but tells routers of it only if it has the plain chunk too.
+**What is left.** Nothing says whose the runs are that 0.3.0 took, or moved after a rollback. They behave as they did there, so two such chunks can still pass for each other. A chunk with a known secret never counts as held by one of them: it goes to the twin. A read takes the longer of the two, since at first [the twin hid the old blocks](bugs/old_blocks_are_hidden_by_a_twin.md). With `--store-copies`, what is written during a rolling upgrade may be kept twice until it is evicted. A store of 0.3.0 serves a new twin, but tells routers of it only if it has the plain chunk too.

@@ -19,8 +19,8 @@ mod runs;
 mod tests;
 
 pub use catalog::{
-    Admit, Arrival, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Rejected, Removed, Restore, Twin,
-    Written,
+    Admit, Arrival, Catalog, Extract, Listed, MEMORY_PER_BLOCK, Purpose, Rejected, Removed,
+    Restore, Twin, Written,
 };
 pub use head::{Filed, Fingerprint, Head, Origin, Place, Size};
 pub use in_memory::InMemory;

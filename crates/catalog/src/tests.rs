@@ -4,7 +4,8 @@ use proptest::prelude::*;
 
 use super::*;
 use quillpath_core::wire::{
-    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, Label, ShortKey, ToStore,
+    ChunkName, ChunkOffer, ChunkRead, ChunkWrite, Event, FetchId, Keying, Label, SecretId,
+    ShortKey, ToStore,
 };
 use quillpath_core::{BlockKey, CHUNK_BLOCKS, ShortHash, Tenant};
 
@@ -535,4 +536,35 @@ fn only_workers_uses_are_passed_on() {
     catalog.read(&read(&keys, 0));
     catalog.offer_in_use(&offer);
     assert_eq!(catalog.take_used(), [run; 3]);
+}
+
+#[test]
+fn a_stray_in_a_twin_hides_no_longer_chunk_of_an_unknown_secret() {
+    let (secret, old, new) = (SecretId(7), chain(&[1, 2, 2], 48), chain(&[1, 3], 32));
+    let is_in_twin = |catalog: &mut Catalog, keys: &[BlockKey], purpose| {
+        let plain = ChunkOffer::new(read(keys, 0).name, REUSED);
+        catalog.twin_for_worker(&plain, secret, purpose).is_some()
+    };
+    let with_old = || {
+        let mut catalog = restored(1_000, []);
+        assert!(catalog.write(&write(&old, 0, 48)).is_ok());
+        catalog
+    };
+
+    let mut catalog = with_old();
+    let stray =
+        ChunkWrite { keying: Some(Keying { secret, is_twin: false }), ..write(&new, 0, 32) };
+    assert!(catalog.write(&catalog.rename_write(stray)).is_ok());
+    assert!(!is_in_twin(&mut catalog, &old, Purpose::Read));
+    assert!(is_in_twin(&mut catalog, &new, Purpose::Read));
+    // If the old blocks fail their check, the worker's own go to the twin and are read from then on.
+    assert!(is_in_twin(&mut catalog, &old, Purpose::Save));
+    assert!(catalog.write(&Twin(secret).write(write(&old, 0, 48))).is_ok());
+    assert!(is_in_twin(&mut catalog, &old, Purpose::Read));
+
+    // A twin that 0.3.0 made shows that the plain blocks are another secret's.
+    let mut catalog = with_old();
+    let twin = ChunkWrite { keying: None, ..Twin(secret).write(write(&new, 0, 32)) };
+    assert!(catalog.write(&twin).is_ok());
+    assert!(is_in_twin(&mut catalog, &old, Purpose::Read));
 }

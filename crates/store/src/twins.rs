@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use quillpath_catalog::{Admit, Catalog, Extract, Twin};
+use quillpath_catalog::{Admit, Catalog, Extract, Purpose, Twin};
 use quillpath_core::DIGEST_BYTES;
 use quillpath_core::wire::{
     ChunkName, ChunkOffer, ChunkRead, ChunkWrite, FetchId, FromStore, Keying, Label, SecretId,
@@ -29,7 +29,7 @@ impl Shard {
         let (mut state, mut plain_names) = (self.state.lock(), Vec::new());
         for read in reads.iter_mut().rev() {
             let plain = ChunkOffer::new(read.name.clone(), Label { owner: None, reused: true });
-            if let Some(twin) = state.catalog.twin_for_worker(&plain, secret) {
+            if let Some(twin) = state.catalog.twin_for_worker(&plain, secret, Purpose::Read) {
                 read.name = twin;
                 plain_names.push((read.chunk, plain.name));
             }
@@ -47,7 +47,7 @@ impl Shard {
     pub(super) fn rename_for_worker(&self, secret: SecretId, offers: &mut [ChunkOffer]) {
         let catalog = &mut self.state.lock().catalog;
         for offer in offers.iter_mut().rev() {
-            if let Some(twin) = catalog.twin_for_worker(offer, secret) {
+            if let Some(twin) = catalog.twin_for_worker(offer, secret, Purpose::Save) {
                 offer.name = twin;
             }
         }
@@ -75,7 +75,7 @@ impl Shard {
         let write = ChunkWrite { keying: Some(Keying { secret, is_twin: false }), ..write };
         let plain = ChunkOffer::new(ChunkName::Keys(write.keys.clone()), write.label);
         let mut state = self.state.lock();
-        let is_twins = state.catalog.twin_for_worker(&plain, secret).is_some();
+        let is_twins = state.catalog.twin_for_worker(&plain, secret, Purpose::Save).is_some();
         let held = state.catalog.locate(&plain.name);
         drop(state);
         let met = held.iter().map(|it| it.blocks.len()).sum::<usize>();

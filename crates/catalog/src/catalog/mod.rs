@@ -18,7 +18,7 @@ use self::capacity::{BLOCKS_PER_RUN, SPARE_RUNS};
 use self::filed::Files;
 pub use self::restore::Restore;
 use self::twins::Keyings;
-pub use self::twins::Twin;
+pub use self::twins::{Purpose, Twin};
 use super::eviction::{Eviction, RoomClaim};
 use super::ghosts::Ghosts;
 use super::head::{Filed, Fingerprint, Head, Origin, Place, Size};

@@ -4,7 +4,7 @@
 //! chunk, whose first key and last hash are mixed with that secret's id. Routers hear of both under
 //! the plain name. Nothing says whose the runs are that 0.3.0 or an earlier release took.
 
-use super::{Catalog, blocks_in};
+use super::{Catalog, Path, blocks_in};
 use crate::pages::Pages;
 use quillpath_core::ShortHash;
 use quillpath_core::wire::{ChunkName, ChunkOffer, ChunkWrite, Keying, SecretId, ShortKey};
@@ -46,6 +46,17 @@ impl Twin {
         let (keys, last) = (self.keys(&plain.keys), self.last(plain.last));
         ChunkWrite { keys, last, keying: Some(self.keying()), ..plain }
     }
+}
+
+/// What a chunk's name is wanted for. That matters only if its plain blocks' secret is unknown.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// A worker checks what it reads, so the longer of the two is worth its try.
+    Read,
+    /// A worker's offer or write. A twin is surely under its secret.
+    Save,
+    /// Another store's offer or write. That one may delete its own copy, so it must be sure.
+    Move,
 }
 
 /// A store meets few secrets, so this takes a byte for each run.
@@ -96,9 +107,14 @@ impl Keyings {
 
 impl Catalog {
     /// The twin's name, if that is where a worker with this `secret` finds and puts a chunk's blocks.
-    pub fn twin_for_worker(&mut self, plain: &ChunkOffer, secret: SecretId) -> Option<ChunkName> {
-        let twin = self.twin_for(&plain.name, secret, false)?;
-        if self.path(&twin).last().is_some_and(|&(slot, _)| self.keyings.of(slot).is_none()) {
+    pub fn twin_for_worker(
+        &mut self,
+        plain: &ChunkOffer,
+        secret: SecretId,
+        purpose: Purpose,
+    ) -> Option<ChunkName> {
+        let twin = self.twin_for(&plain.name, secret, purpose)?;
+        if self.ends_unkeyed(&self.path(&twin)) {
             // Routers know of a twin that 0.3.0 took only while the plain chunk stays.
             self.offer_in_use(std::slice::from_ref(plain));
             self.keyings.place_of(Twin(secret).keying());
@@ -109,7 +125,7 @@ impl Catalog {
     /// Gives a chunk that another store offers the name that it has here.
     pub fn rename_offer(&self, chunk: &mut ChunkOffer) {
         if let Some(Keying { secret, is_twin: false }) = chunk.keying
-            && let Some(twin) = self.twin_for(&chunk.name, secret, true)
+            && let Some(twin) = self.twin_for(&chunk.name, secret, Purpose::Move)
         {
             (chunk.name, chunk.keying) = (twin, Some(Twin(secret).keying()));
         }
@@ -118,26 +134,29 @@ impl Catalog {
     /// The same for the write that follows.
     pub fn rename_write(&self, write: ChunkWrite) -> ChunkWrite {
         let Some(Keying { secret, is_twin: false }) = write.keying else { return write };
-        match self.twin_for(&ChunkName::Keys(write.keys.clone()), secret, true) {
+        match self.twin_for(&ChunkName::Keys(write.keys.clone()), secret, Purpose::Move) {
             Some(_) => Twin(secret).write(write),
             None => write,
         }
     }
 
-    /// A worker checks what it reads, so blocks of an unknown secret are worth its try. A store that
-    /// may delete its own copy `must_be_sure`.
-    fn twin_for(
-        &self,
-        name: &ChunkName,
-        secret: SecretId,
-        must_be_sure: bool,
-    ) -> Option<ChunkName> {
+    fn ends_unkeyed(&self, path: &Path) -> bool {
+        path.last().is_some_and(|&(slot, _)| self.keyings.of(slot).is_none())
+    }
+
+    fn twin_for(&self, name: &ChunkName, secret: SecretId, purpose: Purpose) -> Option<ChunkName> {
         let (plain, twin) = (self.path(name), Twin(secret).name(name));
-        let in_twin = blocks_in(&self.path(&twin));
+        let twins_path = self.path(&twin);
+        let in_twin = blocks_in(&twins_path);
         let is_due = match plain.first().map(|&(root, _)| self.keyings.of(root)) {
             Some(Some(it)) if it.secret == secret => in_twin >= blocks_in(&plain),
             Some(Some(_)) => true,
-            Some(None) => must_be_sure || in_twin > 0,
+            Some(None) => match purpose {
+                // Release 0.3.0 made a twin only once the plain blocks had proved another secret's.
+                Purpose::Read => in_twin >= blocks_in(&plain) || self.ends_unkeyed(&twins_path),
+                Purpose::Save => in_twin > 0,
+                Purpose::Move => true,
+            },
             None => in_twin > 0,
         };
         is_due.then_some(twin)
