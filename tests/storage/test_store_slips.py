@@ -1,11 +1,15 @@
 """A slip with a store's folder is refused before it changes anything."""
 
+import itertools
+import os
 import shutil
+import signal
+import subprocess
 
 import pytest
 from clients import quillpath
-from cluster import eventually
-from test_store_handover import save
+from cluster import ROOT, binary, eventually
+from test_store_handover import save, start
 from test_store_restores import back_up, restore, tree
 from test_upgrade import LATER, archive, secret_of
 
@@ -89,3 +93,26 @@ def test_a_stamped_store_without_a_mark_leaves_anothers_folder_of_blocks_alone(n
     second.start().says("another store's")
     eventually(lambda: "blocks-v3" in str(router.call("/status").json()["health"]), "the report")
     assert marks_in(disk) == marks_in(ours)
+
+
+def test_a_restore_that_is_killed_between_its_two_marks_can_be_repeated(nodes):
+    library = nodes.folder / "kill.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests/kill_rmdir.c"], check=True
+    )
+    router, (store,) = start(nodes, 1, "--handover-s", 0)
+    save(router, [store], 1), store.stop()
+    whole = nodes.folder / "store-0"
+    assert marks_in(whole) == marks_in(whole / "blocks-v3") != set()
+    backup, has_parted = back_up(whole, nodes.folder / "backup"), False
+    for step in itertools.count(1):
+        data = shutil.copytree(whole, nodes.folder / f"killed-{step}")
+        command = [binary(), "store", "restore", "--from", backup, "--data", data, "--replace"]
+        environment = os.environ | {"LD_PRELOAD": str(library), "KILL_AT": str(step)}
+        if (ended := subprocess.run(command, env=environment).returncode) == 0:
+            break
+        assert ended == -signal.SIGKILL
+        has_parted |= marks_in(data) != marks_in(data / "blocks-v3")
+        again = restore(backup, data, "--replace")
+        assert again.returncode == 0, again.stderr
+    assert has_parted

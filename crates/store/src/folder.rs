@@ -131,11 +131,16 @@ impl Folder {
         Ok(())
     }
 
-    /// For a folder whose blocks have all been erased.
+    /// For a folder whose blocks have all been erased. The mark in `blocks-v3` goes first, since
+    /// without its partner it would pass for another store's.
     pub fn delete_marks(&self) -> io::Result<()> {
-        let names = self.marks()?.map(mark::name_of);
-        let mut all = names.flat_map(|it| [self.path.join(&it), self.files.root().join(it)]);
-        all.try_for_each(|path| unless_deleted(fs::remove_dir(path)))
+        for name in self.marks()?.map(mark::name_of) {
+            let root = self.files.root();
+            unless_deleted(fs::remove_dir(root.join(&name)))?;
+            unless_deleted(File::open(root).and_then(|it| it.sync_all()))?;
+            unless_deleted(fs::remove_dir(self.path.join(name)))?;
+        }
+        Ok(())
     }
 
     /// The files that hold blocks or describe them, by their paths within the folder. `numbers` are
