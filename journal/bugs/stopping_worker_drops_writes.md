@@ -6,7 +6,7 @@
 
 **Cause.** A worker gives up an offer after a second, which is sound while it can offer the blocks again at their eviction. One that stops cannot. It also exited as soon as its last write was queued on the link, and writes have no reply.
 
-**Fix.** A worker that stops waits 10 s for each answer and sheds nothing. It ends with an empty offer to each store that it has written to, whose answer shows that the writes have arrived. If a store stays silent, or its link ends with blocks on the way, the worker names it and exits with 1.
+**Fix.** A worker that stops waits 10 s for each answer and sheds nothing. It ends with an empty offer to each store that has not [confirmed its writes already](worker_stop_misreports.md), whose answer shows that the writes have arrived. If a store stays silent, or its link ends with blocks on the way, the worker names it and exits with 1.
 
 **Cost.** A stop takes a round trip more, and up to 10 s more with a silent store. With no live store on its list, a worker still writes nothing and exits with 0.
 

@@ -1,12 +1,13 @@
 """A stand-in that exits with 0 has had its last writes confirmed."""
 
+import resource
 import time
 
 import pytest
 from clients import prompt_of
 from cluster import eventually
-from fleet import ask, metric
-from test_store_handover import TOKENS, blocks
+from fleet import ask, known_bug, metric, promise
+from test_store_handover import TOKENS, blocks, save, start
 
 
 @pytest.fixture
@@ -45,3 +46,32 @@ def test_a_worker_whose_last_writes_are_lost_exits_with_1(stopped_midway):
     worker, store, proxy, _ = stopped_midway
     proxy.close()
     assert worker.process.wait(30) == 1 and f"{store.name} has not confirmed" in worker.log()
+
+
+@pytest.mark.patient
+def test_a_worker_whose_writes_arrived_long_ago_does_not_wait_for_a_silent_store(nodes):
+    router, (store,) = start(nodes, 1)
+    save(router, [store], 1)
+    # A running worker asks for a receipt after half a second, and nothing shows its arrival.
+    time.sleep(5)
+    with store.paused():
+        assert nodes["worker-0"].stop() == 0
+
+
+@pytest.mark.patient
+@known_bug("stopping_worker_misses_full_disk")
+def test_a_worker_whose_last_writes_a_disk_refused_exits_with_1(nodes):
+    router, (store,) = start(nodes, 1)
+    save(router, [store], 1)
+    resource.prlimit(store.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+
+    def has_failed():
+        ask(router, prompt_of(time.monotonic(), 100), max_tokens=1)
+        return metric(store, "store_disk_failures_total")
+
+    eventually(has_failed, "a write to fail")
+    prompt = prompt_of("refused", TOKENS)
+    assert ask(router, prompt, max_tokens=1).status == 200
+    code = nodes["worker-0"].stop()
+    eventually(lambda: blocks([store], [prompt]) < TOKENS // 16, "the loss")
+    promise(code == 1, code)

@@ -197,6 +197,11 @@ impl<K: Kernel> Worker<K> {
         self.is_emptying = true;
     }
 
+    /// Has stores confirm writes as it goes, for a worker that may be told to stop.
+    pub fn want_receipts(&mut self) {
+        self.spill.wants_receipts = true;
+    }
+
     /// The worker is about to stop, so it waits for the stores to confirm its writes.
     pub fn finish_spilling(&mut self) {
         self.spill.finish(&self.placement);
@@ -248,16 +253,18 @@ impl<K: Kernel> Worker<K> {
         self.spill.poll(now, &self.placement, &mut self.out);
         let held = (&mut self.cache, &mut self.spill);
         let outbound = self.outbound.poll(now, held, &self.jobs, &self.paces, &mut self.out);
-        if self.outbound.is_idle() {
-            self.spill.confirm_writes(now, &mut self.out);
-        }
+        let receipts = if self.outbound.is_idle() {
+            self.spill.confirm_writes(now, &self.placement, &mut self.out)
+        } else {
+            None
+        };
         let emptying = (self.is_emptying && self.spill.is_half_empty()).then_some(now);
         let progress = Some(self.progress_at).filter(|_| !self.jobs.is_empty());
         let spill = self
             .spill
             .due()
             .map(|due| decode.filter(|&tick| tick <= due + SPILL_SLACK).unwrap_or(due));
-        [progress, prefill, decode, outbound, emptying, spill, self.claim.ends(now)]
+        [progress, prefill, decode, outbound, emptying, spill, receipts, self.claim.ends(now)]
             .into_iter()
             .flatten()
             .min()

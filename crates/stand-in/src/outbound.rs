@@ -83,7 +83,7 @@ impl Outbound {
                 let (piece, blocks) = feed.take_piece(now, cache);
                 let piece = Output::FromPeer(feed.caller, piece);
                 self.link.begin(now, blocks * BLOCK_TOKENS, paces.peer, piece);
-            } else if let Some((message, blocks)) = spill.next_write(out) {
+            } else if let Some((message, blocks)) = spill.next_write(now, out) {
                 self.link.begin(now, blocks * BLOCK_TOKENS, paces.store, message);
             } else {
                 break;

@@ -6,6 +6,7 @@
 //!
 //! A worker that stops will offer nothing again. So it *finishes*: it waits longer for a store, and
 //! ends with an empty offer to each that it has written to, whose answer shows that all has arrived.
+//! It asks for such *receipts* while it runs too, so that a stop awaits only the latest writes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +38,8 @@ const SAVED_UP_BLOCKS: usize = 2_048;
 const UNCONFIRMED_BLOCKS: usize = 192;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_OFFER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Writes gather for this long before a running worker asks for their receipts.
+const GATHER_RECEIPTS: Duration = Duration::from_millis(500);
 /// The latest unasked writes are kept, in case the store lacks the blocks before them.
 const KEPT_WRITES: usize = 32;
 
@@ -56,6 +59,13 @@ struct Write {
     store: Member,
     chunk: Chunk,
     skip: u8,
+}
+
+/// The writes to one store that are not known to have arrived.
+struct Written {
+    while_finishing: bool,
+    /// The empty offer that has followed the last of them. Nothing waits for its answer.
+    receipt: Option<FetchId>,
 }
 
 #[derive(Default)]
@@ -98,8 +108,10 @@ pub struct Spill {
     /// A store gets at least so long to answer.
     pub patience: Duration,
     is_finishing: bool,
-    /// The stores whose links have carried writes, and whether any came while finishing.
-    written: HashMap<Member, bool>,
+    written: HashMap<Member, Written>,
+    /// Only a worker that may be told to finish has a use for receipts.
+    pub wants_receipts: bool,
+    receipts_due: Option<Time>,
     /// A store that was given up while finishing, and may lack blocks.
     missed: Option<Member>,
 }
@@ -137,10 +149,21 @@ impl Spill {
         self.missed.iter().chain(awaited).chain(self.writes.iter().map(|it| &it.store)).next()
     }
 
-    /// Call it when no write is on the outbound link, which an offer would pass.
-    pub fn confirm_writes(&mut self, now: Time, out: &mut Outbox) {
-        if self.is_finishing && self.blocks == 0 {
-            for (store, follows_writes) in std::mem::take(&mut self.written) {
+    /// Call it when no write is on the outbound link, which an offer would pass. It returns when to
+    /// call again.
+    pub fn confirm_writes(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        if !self.is_finishing {
+            return self.ask_for_receipts(now, placement, out);
+        }
+        if self.blocks == 0 {
+            for (store, Written { while_finishing: follows_writes, .. }) in
+                std::mem::take(&mut self.written)
+            {
                 let (id, chunks) = (out.fetch_id(), Vec::new());
                 out.send(Output::ToStore(store.clone(), ToStore::Offer { id, chunks: Vec::new() }));
                 let (sent, is_late, by_keys) = (now, false, false);
@@ -155,11 +178,32 @@ impl Spill {
                 });
             }
         }
+        None
+    }
+
+    fn ask_for_receipts(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        out: &mut Outbox,
+    ) -> Option<Time> {
+        if self.receipts_due.take_if(|due| *due <= now).is_some() {
+            for store in placement.stores() {
+                if let Some(Written { receipt: receipt @ None, .. }) = self.written.get_mut(store) {
+                    let id = *receipt.insert(out.fetch_id());
+                    out.send(Output::ToStore(
+                        store.clone(),
+                        ToStore::Offer { id, chunks: Vec::new() },
+                    ));
+                }
+            }
+        }
+        self.receipts_due
     }
 
     /// No answer can come any more. A store that has merely stopped first has missed nothing.
     pub fn link_ended(&mut self, store: &Member, out: &mut Outbox) {
-        let mut has_missed = self.written.remove(store) == Some(true);
+        let mut has_missed = self.written.remove(store).is_some_and(|it| it.while_finishing);
         if self.is_finishing {
             let (ended, open): (VecDeque<_>, _) =
                 std::mem::take(&mut self.offers).into_iter().partition(|it| it.store == *store);
@@ -302,7 +346,9 @@ impl Spill {
             return self.write_again(write, held.first().copied().unwrap_or(0));
         }
         let index = self.offers.iter().position(|offer| offer.id == id);
-        let Some(offer) = index.and_then(|index| self.offers.remove(index)) else { return };
+        let Some(offer) = index.and_then(|index| self.offers.remove(index)) else {
+            return self.written.retain(|_, it| it.receipt != Some(id));
+        };
         let mut unfound = Vec::new();
         for (index, chunk) in offer.chunks.into_iter().enumerate() {
             match held.get(index).copied().unwrap_or(0) {
@@ -330,7 +376,7 @@ impl Spill {
     }
 
     /// The next message for the outbound link, and the blocks that it carries.
-    pub fn next_write(&mut self, out: &mut Outbox) -> Option<(Output, usize)> {
+    pub fn next_write(&mut self, now: Time, out: &mut Outbox) -> Option<(Output, usize)> {
         let late = || self.offers.iter().take_while(|offer| offer.is_late);
         let index =
             self.writes.iter().position(|it| late().all(|offer| offer.store != it.store))?;
@@ -343,7 +389,11 @@ impl Spill {
         let (id, blocks) = (out.fetch_id(), write.blocks());
         out.counts.blocks_written += blocks as u64;
         *self.unconfirmed.entry(store.clone()).or_default() += blocks;
-        self.written.insert(store.clone(), self.is_finishing);
+        self.written
+            .insert(store.clone(), Written { while_finishing: self.is_finishing, receipt: None });
+        if self.wants_receipts {
+            self.receipts_due.get_or_insert(now + GATHER_RECEIPTS);
+        }
         let message = Output::ToStore(store.clone(), ToStore::Write { id, chunk: write });
         if next.skip > 0 {
             self.kept.truncate(KEPT_WRITES - 1);

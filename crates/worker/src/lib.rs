@@ -73,6 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
     uplink.declare_block_secret(secret_id);
     let mut worker = Worker::new(kernel, config);
     worker.set_patience(args.holder.patience());
+    worker.want_receipts();
 
     let reporter = uplink.clone();
     let host = Host::start(worker, &network, move |news| match news {
