@@ -91,6 +91,7 @@ stores:
   bytes: "" # Such as 500GB. The default is a little under nine tenths of the size
   copies: 1 # How many keep each block. With more than 1, each store needs a node of its own
   handoverSeconds: 20 # For copying blocks to the other stores before one stops
+  missedSecretChange: false # Gives `migrate` --missed-secret-change. See docs/upgrading.md
   args: []
   env: []
   volumes: []

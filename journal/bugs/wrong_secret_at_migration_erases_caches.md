@@ -8,6 +8,6 @@
 
 **Fix.** The folder alone cannot tell the two cases apart, so it is refused unless something else shows that the secret is right. That is the first router's folder in the same `--dir`, a router of `--join` that has accepted the secret, or the operator's `--missed-secret-change`.
 
-**Cost.** A store that really missed a change needs that flag once, if it is migrated by hand or by the chart.
+**Cost.** A store that really missed a change needs that flag once, if it is migrated by hand or [by the chart](chart_cannot_excuse_missed_secret.md).
 
 **Test.** The first two in `tests/storage/test_store_slips.py`.

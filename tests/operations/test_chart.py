@@ -154,6 +154,15 @@ def test_each_container_mounts_only_the_secrets_that_it_needs():
     assert "stores" in json.dumps(store["volumes"]) and "whole" not in json.dumps(store)
 
 
+def test_only_stores_are_migrated_past_a_change_of_secret_and_only_on_request():
+    def excused(**stores):
+        found = pods(render(OWN_SECRETS | {"stores": {"replicas": 1} | stores}))
+        firsts = {name: it["spec"].get("initContainers", [{}])[0] for name, it in found.items()}
+        return [name for name in firsts if "--missed-secret-change" in firsts[name].get("args", [])]
+
+    assert excused() == [] and excused(missedSecretChange=True) == ["quillpath-store"]
+
+
 def test_the_plug_ins_engine_and_its_bridge_agree():
     pod = pods(render(EVERYTHING | OWN_SECRETS))["quillpath-engine"]["spec"]
     (copier, engine), bridge = pod["initContainers"], flags(pod["containers"][0])

@@ -118,11 +118,11 @@ terminationMessagePolicy: FallbackToLogsOnError
 {{- end }}
 {{- end }}
 
-{{/* An init container for a folder that an earlier release may have written. Takes root, folder, resources and the volume with cluster.secret. */}}
+{{/* An init container for a folder that an earlier release may have written. Takes root, folder, resources and the volume with cluster.secret. It may take missedSecretChange. */}}
 {{- define "quillpath.migration" -}}
 name: migrate
 {{ include "quillpath.image" . }}
-args: [migrate, "--data={{ .folder }}", --if-present, "--cluster-id=$(QUILLPATH_CLUSTER_ID)", --cluster-secret-file=/secrets/cluster.secret]
+args: [migrate, "--data={{ .folder }}", --if-present, "--cluster-id=$(QUILLPATH_CLUSTER_ID)", --cluster-secret-file=/secrets/cluster.secret{{ if .missedSecretChange }}, --missed-secret-change{{ end }}]
 envFrom:
   - configMapRef: {name: {{ include "quillpath.name" .root }}-cluster-id}
 resources: {{ toJson .resources }}

@@ -31,7 +31,7 @@ spec:
   template:
     {{- include "quillpath.pod" (dict "root" . "component" "store" "pod" $pod "grace" (add $values.handoverSeconds 20)) | nindent 4 }}
       initContainers:
-        - {{ include "quillpath.migration" (dict "root" . "folder" "/data/blocks" "resources" $values.resources "secrets" ($derives | ternary "whole" "secrets")) | indent 10 | trim }}
+        - {{ include "quillpath.migration" (dict "root" . "folder" "/data/blocks" "resources" $values.resources "secrets" ($derives | ternary "whole" "secrets") "missedSecretChange" $values.missedSecretChange) | indent 10 | trim }}
       {{- if $derives }}
         # The store's own container gets only the part of the secret that admits no worker.
         - name: store-secret
