@@ -102,9 +102,15 @@ class Faults:
         for node in nodes:
             node.signal(signal.SIGCONT)
 
-    def was_troubled(self, name: str, since: float) -> bool:
+    def was_troubled(self, name: str, start: float) -> bool:
+        """Whether a fault can have kept this store from answering at any time since `start`."""
+
+        def lasted(fault: Fault) -> bool:
+            drops = fault.effect in ("cut", "slowed") or fault.name == "cut from peers"
+            return not fault.end or fault.end + (HEALING_SECONDS if drops else 2) >= start
+
         faults = (it for it in self.watch.recorder.faults if name in it.nodes)
-        return any(not it.end or it.end >= since for it in faults)
+        return any(it.name not in TAP_MODES and lasted(it) for it in faults)
 
     async def stop(self, node: Node) -> None:
         assert node.process
@@ -117,7 +123,7 @@ class Faults:
         is_stuck = b"the other stores are full" in log or b"no other store is staying" in log
         # So must a worker whose last writes met a fault.
         if named := re.search(rb"(\S+) has not confirmed this worker's last blocks", log):
-            is_stuck = self.was_troubled(named[1].decode(), start - HEALING_SECONDS)
+            is_stuck = self.was_troubled(named[1].decode(), start)
         in_time = code == int(is_stuck) and seconds < DRAIN_SECONDS[node.role] + 2
         self.audit("service", f"a {node.role} drains", in_time, f"code {code}, {seconds:.2f} s")
 
