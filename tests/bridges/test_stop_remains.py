@@ -58,6 +58,17 @@ def test_a_stop_string_is_taken_out_of_the_call_that_it_cuts(nodes, stop):
     assert arguments_cut_by(nodes, stop) == '{"text": "one"}'
 
 
+def test_a_stop_string_after_a_whole_call_takes_nothing_out_of_it(nodes):
+    """Its parser gives the call at once, and the model's own escape is far from the end."""
+    arguments = json.dumps({"text": "import os\n\nx = [" + "1, " * 80 + "]"})
+    spellings = dict(enumerate([*arguments, "</tool_call>\n\n"], 1))
+    steps = [(token, {}) for token in range(1, len(spellings))]
+    call = {"tool_calls": [{"index": 0, "function": {"arguments": arguments}}]}
+    settings = {"steps": [*steps, (len(spellings), call)], "spellings": spellings}
+    router, _ = bridged(nodes, 1, kind=Replaying, reason="\n\n", **settings)
+    assert said(ask(router, stop=["\n\n"], **CHAT))[2] == arguments
+
+
 @known_bug("stop_string_stays_in_arguments")
 def test_a_stop_string_of_jsons_own_punctuation_is_taken_out_too(nodes):
     promise(arguments_cut_by(nodes, "]]") == '{"text": "one"}')

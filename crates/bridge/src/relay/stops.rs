@@ -24,6 +24,8 @@ const MOST_HELD: usize = 32;
 const RECENT_TOKENS: usize = 64;
 /// A parser may write these in a call's arguments, though the model has not.
 const PUNCTUATION: &str = r#""{}[],: "#;
+/// With these it closes a call that was cut.
+const CLOSINGS: &str = r#""}]"#;
 
 pub struct Stops {
     strings: Vec<String>,
@@ -229,8 +231,11 @@ impl Ending {
             Self::Token(Some(token)) => return found(token).filter(|it| it.start >= new),
             Self::Token(None) => text.rfind("<|").filter(|&at| at >= new && text.ends_with("|>")),
             Self::Escaped(stop, escaped) => {
-                let in_call =
-                    found(escaped).filter(|_| is_last && matches!(part, Part::Arguments(_)));
+                // The model wrote nothing after its stop, so an escape before more text is its own.
+                let is_closing = |it: char| CLOSINGS.contains(it) || it.is_whitespace();
+                let in_call = found(escaped)
+                    .filter(|_| is_last && matches!(part, Part::Arguments(_)))
+                    .filter(|it| text[it.end..].chars().all(is_closing));
                 return in_call
                     .or_else(|| Self::Text(stop.clone()).place_in(text, new, part, is_last));
             }
