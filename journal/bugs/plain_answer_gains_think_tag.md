@@ -12,6 +12,6 @@
 
 **Proposed fix.** The bridge has the marked prompt in `objection`, and calls `opens_thought` on it. It should tell the router with the answer's head, which would replace the inference.
 
-**Cost.** The last 64 bytes of a rendered prompt are read again. V3.1 now spends tokens on the thinking that an effort asks for. If only the engine's copy of a template opens a thought, the router believes its own, and the answer lacks the tag.
+**Cost.** The last 64 bytes of a rendered prompt are read again. V3.1 now spends tokens on the thinking that an effort asks for. If only the engine's copy of a template opens a thought, the router [infers the tag](think_tag_lost_with_engines_default.md), as it does with no tokeniser.
 
 **Test.** `test_an_effort_opens_the_thought_that_its_answer_is_said_to_begin_with` and `test_an_answer_gets_no_tag_that_its_rendered_prompt_lacks`, in `tests/api/test_open_finds.py`. `test_nor_does_it_if_routers_have_no_tokeniser` is expected to fail.

@@ -148,6 +148,19 @@ def test_an_answer_gets_no_tag_that_its_rendered_prompt_lacks(nodes, tmp_path):
     assert answer_after_a_result(nodes, f"--model-tokenizer=coder={tmp_path}") == "It is 4."
 
 
+def test_an_answer_keeps_the_tag_that_its_engines_own_default_opens(nodes, tmp_path):
+    shutil.copy(VOCABULARY, tmp_path)
+    template = AFTER_QUESTIONS.replace("messages[-1].role != 'tool'", "thinking")
+    (tmp_path / "chat_template.jinja").write_text(template)
+
+    def opens(chat):
+        return chat.get("chat_template_kwargs", {}).get("thinking", True)
+
+    router = serving(nodes, Rendering, f"--model-tokenizer=coder={tmp_path}", opens=opens)
+    assert text_of(router, input="Go.") == "<think>\nHm.</think>It is 4."
+    assert text_of(router, input="Go.", reasoning={"effort": "none"}) == "It is 4."
+
+
 @known_bug("plain_answer_gains_think_tag")
 def test_nor_does_it_if_routers_have_no_tokeniser(nodes):
     text = answer_after_a_result(nodes)

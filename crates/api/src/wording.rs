@@ -21,6 +21,8 @@ pub struct Wording {
     pub continues_text: bool,
     /// The answer's text begins within reasoning, and lacks this tag.
     pub opening_tag: Option<&'static str>,
+    /// The router's own rendering shows whether this prompt has that tag.
+    pub can_check_tag: bool,
     /// The stop strings, if the engine is asked for a stream without them, which is then cut.
     pub cut_at: Vec<String>,
     pub final_answer: Option<FinalAnswer>,
@@ -72,6 +74,8 @@ impl Wordings {
             is_converted,
             continues_text: body.continues_text(),
             opening_tag: body.opening_tag(),
+            can_check_tag: body.opening_tag().is_some()
+                && encoder.tokenizer().opens_thoughts_as_engine(body),
             repeated: body.repeated_prefill().unwrap_or_default(),
             cut_at: if body.leaves_stops_to_router() { body.stop.clone() } else { Vec::new() },
             final_answer: body.final_answer(),
@@ -114,9 +118,10 @@ impl Wordings {
         self.0.iter().map(|(_, it)| it)
     }
 
-    /// For a prompt that is known to open no thought, whatever its engine's usually do.
+    /// For a prompt that opens no thought as the router renders it.
     pub fn drop_opening_tags(&mut self) {
-        self.0.iter_mut().for_each(|(_, it)| it.opening_tag = None);
+        let checked = self.0.iter_mut().filter(|(_, it)| it.can_check_tag);
+        checked.for_each(|(_, it)| it.opening_tag = None);
     }
 
     /// Keeps only that for one kind of engine.

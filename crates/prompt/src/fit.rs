@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::iter::{from_fn, once};
 
 use minijinja::Value;
+use quillpath_core::offer::Reasoning;
 
 use crate::Dialect;
 use crate::chat::{Call, Chat, Content, Message, Part, Tool};
@@ -55,6 +56,8 @@ pub(crate) struct Abilities {
     has_enable_switch: bool,
     /// Whether it opens a thought for the model, whatever the switches say.
     always_thinks: bool,
+    /// The findings of a bridge's probes for an opened thought that hold for it too.
+    pub openings: Vec<Reasoning>,
     /// Whether it prints nothing for a string, which SGLang would not make a list of parts.
     pub needs_lists: bool,
     tags: Tags,
@@ -96,6 +99,18 @@ impl Abilities {
         abilities.always_thinks = !abilities.has_enable_switch
             && !abilities.has_thinking_switch
             && render(&sample(&["user"])).is_some_and(|it| opens_thought(&it));
+        let switches =
+            |is_on: bool| SWITCHES.iter().fold(Record::default(), |all, it| all.with(*it, is_on));
+        for (finding, variables) in [
+            (Reasoning::AlwaysOpened, switches(false)),
+            (Reasoning::Opened, Record::default()),
+            (Reasoning::OpenedOnRequest, switches(true)),
+        ] {
+            if render(&Chat { variables, ..sample(&["user"]) }).is_some_and(|it| opens_thought(&it))
+            {
+                abilities.openings.push(finding);
+            }
+        }
         if source.contains("reasoning_effort") {
             abilities.probe_efforts(source, render);
         }

@@ -207,6 +207,14 @@ impl Tokenizer {
             if chat.is_converted && self.known_template(chat, reader).is_none())
     }
 
+    /// Whether its template opens a thought where the body's engine was seen to. If not, that engine
+    /// has another template or defaults of its own, and only it knows how a prompt ends.
+    pub fn opens_thoughts_as_engine(&self, body: &Body) -> bool {
+        let Input::Chat(chat) = &body.content.input else { return false };
+        self.known_template(chat, Reader::Engine)
+            .is_some_and(|it| it.abilities.openings.contains(&chat.reasoning))
+    }
+
     /// With no folder given, the router knows nothing of an engine's template.
     fn known_template(&self, chat: &Chat, reader: Reader) -> Option<&Template> {
         let is_known = reader == Reader::StandIn || self.origin != Origin::Embedded;
