@@ -20,11 +20,11 @@ A job notes the run that it was admitted to. Its request is written to a socket 
 | Let a trial go on through a silence | Not kept. Its halves could be of two engines. So an engine that is silent for 2 s in every trial never serves |
 | Try llama.cpp again whenever it closes an idle connection | Not built. Each such connection takes one of its few threads. `/props` is compared between tenants instead |
 
-A repeat of llama.cpp's trial for embeddings compares times, which a busy engine blurs. So that trial now has a third result, which ends no pass, and for which requests wait after a silence.
+A repeat of llama.cpp's trial for embeddings compares times, which a busy engine blurs. So that trial now has a third result, which ends no pass, and for which requests wait after a silence. Its times [show a cache only if no client was in the way](bugs/busy_embedder_bars_everyone.md).
 
 ## Cost
 
-Any silence of 2 s, or pause of the bridge, now costs a listing and a trial on every engine, where it cost a trial on `honoured` ones. On an owned llama.cpp that displaces one slot's prompt. A llama.cpp with no owner computes two prompts of 600 tokens at each routine check, and is asked for `/props` between tenants. A request takes a few more uncontended locks. None of this was timed, or run on a live engine.
+Any silence of 2 s, or pause of the bridge, now costs a listing and a trial on every engine, where it cost a trial on `honoured` ones. An owned llama.cpp is [only listed](bugs/short_freeze_shuts_owned_llama.md). At 60 prompt tokens a second, the trial of one with no owner held requests for about 13 s, and some were refused. A llama.cpp with no owner computes two prompts of 600 tokens at each routine check, and is asked for `/props` between tenants. A request takes a few more uncontended locks. The rest was not timed, and none of this was run on a live engine.
 
 ## What remains
 

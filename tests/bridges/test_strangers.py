@@ -1,7 +1,11 @@
 """After a silence an engine may be another, and a pass lasts only while it is earned again."""
 
+import threading
+import time
+
 import pytest
 from cluster import eventually
+from engine import Engine
 from fleet import ask
 from test_isolation import fall_silent, serve, statuses, tokens
 
@@ -68,3 +72,59 @@ def test_the_same_llama_cpp_refuses_nobody_after_a_silence(nodes, pool):
     answers = [pool.submit(ask, router, tokens(40), it) for it in ("acme", "globex") * 2]
     engine.thawed.set()
     assert [it.result().status for it in answers] == [200] * 4
+
+
+def test_an_owned_llama_cpp_serves_after_a_silence_with_no_trials_prompt(nodes):
+    lengths = []
+    engine = nodes.engine(**LLAMA, on_probe=lambda _, it: lengths.append(len(it.get("prompt", ""))))
+    router, bridge = serve(nodes, engine, "--let-engine-idle", owned_by="acme")
+    eventually(lambda: statuses(router) == [200, 403], "the owner to be served")
+    fall_silent(engine, bridge)
+    lengths.clear()
+    engine.thawed.set()
+    eventually(lambda: statuses(router) == [200, 403], "the owner to be served again")
+    assert max(lengths, default=0) < 100
+
+
+class Embedder(Engine):
+    """It has no cache. While a client's request is open, new prompts wait and repeats do not."""
+
+    last, is_busy, repeats, released = None, False, 0, None
+
+    def on_request(self, handler, body):
+        if handler.path != "/v1/embeddings":
+            return handler.reply({}, 500 if "completions" in handler.path else 501)
+        if handler.is_clients:
+            self.is_busy = True
+            self.released.wait(90)
+        elif self.is_busy and len(body["input"]) > 1:
+            is_repeat, self.last = body["input"] == self.last, body["input"]
+            self.repeats += is_repeat
+            time.sleep(0 if is_repeat else 0.6)
+        usage = {"prompt_tokens": len(body["input"]), "total_tokens": len(body["input"])}
+        return handler.reply({"data": [{"embedding": [0.1]}], "usage": usage})
+
+    on_probe = on_request
+
+
+def test_a_trial_that_waits_behind_clients_turns_nobody_away(nodes, pool):
+    engine = nodes.engine(Embedder, **LLAMA, seats=4, released=threading.Event())
+    router, _ = serve(nodes, engine)
+
+    def embed(tenant):
+        return ask(router, tenant=tenant, path="/v1/embeddings", model="coder", input="a").status
+
+    def is_served():
+        engine.released.set()
+        return embed("globex") == 200
+
+    eventually(is_served, "a pass", 60)
+    engine.is_busy = False
+    engine.released.clear()
+    held = pool.submit(embed, "acme")
+    try:
+        # Three repeats are enough for a verdict, and the fourth shows that they are judged.
+        eventually(lambda: engine.repeats > 3, "a routine trial", 60)
+    finally:
+        engine.released.set()
+    assert [held.result(), embed("globex"), embed("acme")] == [200] * 3

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use hyper::Method;
 use quillpath_core::task::{Task, Tasks};
+use quillpath_engine::SaltCheck;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
@@ -75,16 +76,23 @@ impl Watch {
 
     /// Whether a prompt that has just been computed neither hits nor is quicker under another salt.
     /// Delays only add time, so the quickest of each kind are compared. It is none if they leave
-    /// that open.
+    /// that open, as when every new prompt may have waited behind a client's.
     async fn repeats_all_work(&self, task: Task) -> anyhow::Result<Option<bool>> {
         let tokens = self.telling_length(task).await?;
         let (mut new, mut repeated) = (Duration::MAX, Duration::MAX);
+        let mut was_alone = false;
         for attempt in 1..=3 * ATTEMPTS {
             let prompt = Vec::from_iter(random_tokens(tokens));
+            let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
             new = new.min(self.time_stranger(task, &prompt).await?.0);
+            // Until the first verdict, jobs wait in the bridge.
+            was_alone |= self.change(|state| {
+                admitted == Some(state.admitted)
+                    || state.facts.isolation.check() == SaltCheck::Pending
+            });
             let (time, has_hit) = self.time_stranger(task, &prompt).await?;
             repeated = repeated.min(time);
-            if has_hit || attempt >= ATTEMPTS && repeated + TELLING < new / 2 {
+            if has_hit || attempt >= ATTEMPTS && was_alone && repeated + TELLING < new / 2 {
                 return Ok(Some(false));
             } else if attempt >= ATTEMPTS && repeated + JITTER >= new.mul_f64(SAME_WORK) {
                 return Ok(Some(true));

@@ -87,6 +87,13 @@ impl Watch {
         let (kind, check) =
             self.change(|state| (state.facts.listing.kind, state.facts.isolation.check()));
         self.find_seats().await;
+        // No trial can change this verdict, and requests would wait for its prompts.
+        if kind == EngineKind::LlamaCpp
+            && self.args.owner().is_some()
+            && self.state.lock().is_retried
+        {
+            return Ok(SaltCheck::Ignored);
+        }
         if self.engine.task != Task::Generate
             && let Some(verdict) = self.examine_scorer(kind).await?
         {
