@@ -3,11 +3,12 @@
 import json
 
 import pytest
-from fleet import ask
+from fleet import ask, metric
 from test_stalls import bridged
 
 QUESTION = [{"role": "user", "content": "Go."}]
 MESSAGE = {"path": "/v1/messages", "model": "coder", "messages": QUESTION, "max_tokens": 20}
+REFUSED = 'bridge_requests_total{outcome="refused"'
 
 
 def of_release(version):
@@ -57,3 +58,22 @@ def test_kimis_id_for_a_long_name_fits_openais_limit_and_comes_back(nodes):
     _, asking, *results = engine.seen[-1]["messages"]
     assert [it["id"] for it in asking["tool_calls"]] == own
     assert [it["tool_call_id"] for it in results] == own
+
+
+def test_an_engine_that_cannot_take_a_budget_is_asked_only_once(nodes):
+    router, _ = bridged(nodes, 1, on_get=of_release("0.33.0"))
+    assert ask(router, [1], max_tokens=1).is_whole
+    [bridge] = nodes.of("bridge")
+    before = metric(bridge, REFUSED)
+    assert ask(router, [1], thinking_token_budget=5).status == 400
+    assert metric(bridge, REFUSED) == before + 1
+
+
+def test_a_budget_finds_the_one_engine_that_can_take_it(nodes):
+    router = nodes.router()
+    for version in "0.33.0", "0.33.0", "0.33.0", "0.34.0":
+        nodes.bridge(nodes.engine(on_get=of_release(version)), "--engine-seats=8")
+    nodes.tried()
+    for token in range(5, 25):
+        answer = ask(router, [token] * 40, thinking_token_budget=5, max_tokens=1)
+        assert answer.status == 200, answer.body

@@ -26,7 +26,7 @@ use quillpath_blocks::Permit;
 use super::body::{Changes, Outgoing, as_stream, with_effort_for_switches};
 use super::bulk::Bulk;
 use super::fold::is_chat_that_differs;
-use super::replies::{JSON, is_event_stream, refer};
+use super::replies::{JSON, decline, is_event_stream, refer};
 use super::{CountTurns, RelayJob};
 use crate::engine::read_whole;
 use crate::facts::EngineFacts;
@@ -148,7 +148,7 @@ impl RelayJob {
         if request.has_budget && is_vllm && !only_counts {
             match Box::pin(self.engine.is_at_least(SAFE_BUDGETS_SINCE)).await {
                 Ok(true) => {}
-                Ok(false) => return Ok(refer(400, UNSAFE_BUDGET)),
+                Ok(false) => return Ok(decline(400, UNSAFE_BUDGET)),
                 Err(_) => return Ok(self.hand_back()),
             }
         }

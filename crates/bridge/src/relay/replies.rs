@@ -11,9 +11,18 @@ pub(super) const JSON: &str = "application/json";
 
 /// An error that the client gets unless one other engine answers.
 pub(super) fn refer(status: u16, message: &str) -> Update {
+    Update::EngineError(error(status, message))
+}
+
+/// One that it gets only if no engine answers, for a request that has done this one no harm.
+pub(super) fn decline(status: u16, message: &str) -> Update {
+    Update::Declined(error(status, message))
+}
+
+fn error(status: u16, message: &str) -> EngineResponse {
     let kind = if status < 500 { "invalid_request_error" } else { "server_error" };
     let body = error_body(message, kind);
-    Update::EngineError(EngineResponse { status, content_type: JSON.into(), body })
+    EngineResponse { status, content_type: JSON.into(), body }
 }
 
 pub(super) fn error_body(message: &str, kind: &str) -> Bytes {

@@ -199,7 +199,9 @@ impl Request {
         self.declined_by.push(attempt.slot);
         let (tries, engines) =
             (self.declined_by.len(), HashSet::from_iter(&self.declined_by).len());
-        let pause = PAUSES.get(tries - engines).filter(|_| tries < TRIES.max(2 * engines));
+        // No pause would change a 400.
+        let may_relent = response.status != 400 && tries < TRIES.max(2 * engines);
+        let pause = PAUSES.get(tries - engines).filter(|_| may_relent);
         let booking = self.route_past(&self.declined_by.clone(), router);
         self.retry_at = match (&booking, pause) {
             (Some(_), _) => Time::ZERO,
