@@ -100,7 +100,7 @@ impl Abilities {
             && !abilities.has_thinking_switch
             && render(&sample(&["user"])).is_some_and(|it| opens_thought(&it));
         let switches =
-            |is_on: bool| SWITCHES.iter().fold(Record::default(), |all, it| all.with(*it, is_on));
+            |is_on: bool| SWITCHES.iter().fold(Record::default(), |all, it| all.with(it, is_on));
         for (finding, variables) in [
             (Reasoning::AlwaysOpened, switches(false)),
             (Reasoning::Opened, Record::default()),
