@@ -26,6 +26,8 @@ const PAUSE_S: [f32; 2] = [0.05, 0.25];
 /// A request in a backlog pauses for this long for each of its tenant's that is before it, so searching
 /// falls to the front of the line. It still looks in time, unless the line moves faster than that.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
+/// Those before it may leave, or need other workers, and then nothing calls it.
+const LONGEST_BACKLOG_PAUSE: Duration = Duration::from_secs(3);
 /// How long an order may wait for its worker's link before another worker is considered.
 const LINK_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -216,7 +218,7 @@ impl Request {
         let mut pause = Duration::from_secs_f32(pause_s.clamp(PAUSE_S[0], PAUSE_S[1]));
         // Any other may be shed, and must ask about that as often wherever it stands.
         if is_new && !self.demands.extra_wait.is_zero() {
-            let behind = BACKLOG_PAUSE * ticket.own_ahead() as u32;
+            let behind = (BACKLOG_PAUSE * ticket.own_ahead() as u32).min(LONGEST_BACKLOG_PAUSE);
             pause = pause.max(behind.min((self.deadline() - now) / 4));
         }
         self.obstacle = Some(obstacle);

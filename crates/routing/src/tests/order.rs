@@ -59,3 +59,27 @@ fn a_backlog_leaves_the_searching_to_its_front() {
     assert!(looks.iter().sum::<usize>() < 24_000, "{}", looks.iter().sum::<usize>());
     assert!(looks[..100].iter().all(|&it| it >= 25) && looks.iter().all(|&it| it >= 1));
 }
+
+#[test]
+fn the_last_of_a_backlog_soon_finds_room_when_those_before_it_leave() {
+    for extra_wait in [600 * SECOND, SECOND / 100] {
+        let mut rig = Rig::new(1).with_prompt(160);
+        let mut backlog = Vec::from_iter((0..10_000).map(|_| request(Time::ZERO, 600 * SECOND)));
+        backlog.push(request(Time::ZERO + SECOND / 100, extra_wait));
+        for _ in 0..4 {
+            rig.router.now += SECOND / 4;
+            rig.report_now(&full());
+            let now = rig.router.now;
+            for request in backlog.iter_mut().filter(|it| it.wake_at() <= now) {
+                assert!(matches!(request.step(Cue::Timer, &mut rig.router), Action::Wait));
+            }
+        }
+        let mut last = backlog.pop().unwrap();
+        drop(backlog);
+        let pause = last.wake_at() - rig.router.now;
+        assert!(SECOND < pause && pause <= 3 * SECOND, "{pause:?}");
+        rig.router.now += pause;
+        rig.report_now(&at_pace(1.0));
+        assert!(matches!(last.step(Cue::Timer, &mut rig.router), Action::Start(_)));
+    }
+}
