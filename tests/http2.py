@@ -24,6 +24,7 @@ class Stream:
     sent: float
     status: int | None = None
     body: bytes = b""
+    frames: int = 0
     reset: int | None = None
     # Seconds from when it was sent.
     ended: float | None = None
@@ -67,6 +68,7 @@ class Connection:
                 stream.status = int(dict(self.decoder.decode(payload))[":status"])
             elif kind == DATA:
                 stream.body += payload
+                stream.frames += 1
             elif kind == RST_STREAM:
                 stream.reset = int.from_bytes(payload)
             if kind == RST_STREAM or (kind in (HEADERS, DATA) and flags & END_STREAM):

@@ -6,7 +6,7 @@
 
 **Cause.** The bodies of requests in line held each connection's whole window of 1 MiB, so a request that had been let in could not be sent. No deadline ran until its body had come. The line formed because [the backlog's searches](backlog_fills_a_core.md) made the router late.
 
-**Fix.** What comes of a waiting request's body counts towards its tenant's memory, and gives the window back at once. That holds while its key is being checked too, where all such requests count as one tenant's. If the memory is full, the request gets a 429.
+**Fix.** What comes of a waiting request's body counts towards its tenant's memory, and gives the window back at once. If the memory is full, the request gets a 429. Bodies whose keys are being checked have [a small part of their own](keyless_bodies_take_request_memory.md), and hold the window once that is full.
 
 A connection also adds up the time for which it has had more to read and has waited for its turn. That time is on the clock of each body that was coming, and ends in a 429 at its deadline. Only the rest counts towards the 60 s and the 408.
 

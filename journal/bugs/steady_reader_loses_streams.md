@@ -10,6 +10,6 @@
 
 Even shares alone were not enough. On a link of 2,000 bytes a second, 256 streams cannot each have 32 KiB in 30 s.
 
-**Cost.** On a link that is the bottleneck, frames can be as short as 1 KiB, and answers finish together and not one after another. A stream may now be read a byte at a time while its connection carries others. It then keeps its own tenant's memory.
+**Cost.** On a link that is the bottleneck, frames can be as short as 1 KiB, and answers finish together and not one after another. Those short frames [cost some slow readers their answers](small_frames_reset_steady_readers.md). A stream may now be read a byte at a time while its connection carries others. It then keeps its own tenant's memory.
 
 **Tests.** `a_client_that_reads_steadily_loses_no_answer_however_many_share_its_link`, `a_short_answer_does_not_wait_for_each_long_one_to_fill_the_output` and `pings_do_not_keep_an_answer_whose_client_takes_none_of_it`.

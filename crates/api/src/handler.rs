@@ -1,5 +1,6 @@
 //! Takes a request to its endpoint, and serves those that need no worker.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
@@ -53,14 +54,19 @@ impl<B: Backend> http::Handler for Service<B> {
         connection.set_outlives_client(is_notice);
         let closing = is_notice.then(|| self.api.metering.closing.child_token());
         let responding = connection.clone().dating(Box::pin(async move {
-            let identifying = async {
-                if self.backend.is_behind() && !matches!(endpoint, Ok(Endpoint::Health)) {
-                    _ = hold(Instant::now(), || !self.backend.is_behind()).await;
+            {
+                let mut identifying = pin!(async {
+                    if self.backend.is_behind() && !matches!(endpoint, Ok(Endpoint::Health)) {
+                        _ = hold(Instant::now(), || !self.backend.is_behind()).await;
+                    }
+                    head.identify(&self.api.tenants).await;
+                });
+                // A body that does not fit waits in its connection. Otherwise clients with no key could
+                // have others refused.
+                if body.meanwhile(&self.api.accounts.strangers, &mut identifying).await.is_err() {
+                    identifying.await;
                 }
-                head.identify(&self.api.tenants).await;
-            };
-            let identified = body.meanwhile(&self.api.accounts.strangers, identifying).await;
-            let endpoint = identified.and(endpoint);
+            }
             let response = self.serve(endpoint, &head, &mut body, &connection).await;
             let mut response = response.unwrap_or_else(|error| error.response(head.dialect));
             // A body that is left unread ends the connection. Say so, or the client might send its

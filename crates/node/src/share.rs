@@ -18,6 +18,7 @@ pub struct Budget {
 pub struct Share {
     budget: Arc<Budget>,
     held: AtomicUsize,
+    cap: usize,
 }
 
 /// One request's part of a [`Share`], given back when dropped.
@@ -40,13 +41,22 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Arc<Share> {
-        Arc::new(Share { budget: self.clone(), held: 0.into() })
+        self.capped_share(usize::MAX)
+    }
+
+    /// One that never holds more than `cap`, however much is free.
+    pub fn capped_share(self: &Arc<Self>, cap: usize) -> Arc<Share> {
+        Arc::new(Share { budget: self.clone(), held: 0.into(), cap })
     }
 }
 
 impl Share {
+    pub fn empty_room(self: &Arc<Self>) -> Room {
+        Room { share: self.clone(), amount: 0 }
+    }
+
     pub fn take(self: &Arc<Self>, amount: usize) -> Result<Room, Shortfall> {
-        let mut room = Room { share: self.clone(), amount: 0 };
+        let mut room = self.empty_room();
         room.resize(amount).map(|()| room)
     }
 }
@@ -68,8 +78,7 @@ pub struct Backlog {
 
 impl Unread {
     pub fn backlog(&self) -> Backlog {
-        let room = Room { share: self.share.clone(), amount: 0 };
-        Backlog { bytes: 0, reserved: self.reserved, room }
+        Backlog { bytes: 0, reserved: self.reserved, room: self.share.empty_room() }
     }
 }
 
@@ -104,7 +113,7 @@ impl Room {
 
     /// Changes nothing if it fails, and never fails to shrink.
     pub fn resize(&mut self, amount: usize) -> Result<(), Shortfall> {
-        let Share { budget, held } = &*self.share;
+        let Share { budget, held, cap } = &*self.share;
         if amount <= self.amount {
             budget.free.fetch_add(self.amount - amount, Relaxed);
             held.fetch_sub(self.amount - amount, Relaxed);
@@ -115,7 +124,8 @@ impl Room {
             }
             let more = amount - self.amount;
             let own = held.load(Relaxed) + more;
-            let take = |free: usize| free.checked_sub(more).filter(|left| own <= GREED * left);
+            let take =
+                |free: usize| free.checked_sub(more).filter(|left| own <= (GREED * left).min(*cap));
             budget.free.try_update(Relaxed, Relaxed, take).map_err(|_| Shortfall::ForNow)?;
             held.fetch_add(more, Relaxed);
         }

@@ -25,7 +25,8 @@ const FIRST_ANSWER_TOKENS: u32 = 2048;
 
 pub struct Accounts {
     memory: Arc<Budget>,
-    /// The part of that for the bodies of requests whose keys have yet to be checked.
+    /// The part of that for the bodies of requests whose keys have yet to be checked. It is small,
+    /// since anyone can fill it.
     pub strangers: Arc<Share>,
     connections: Arc<Budget>,
     lines: Arc<Lines>,
@@ -51,7 +52,7 @@ impl Accounts {
     pub fn new(memory_bytes: usize, connections: usize, cores: usize) -> Self {
         let memory = Budget::new(memory_bytes);
         Self {
-            strangers: memory.share(),
+            strangers: memory.capped_share(memory_bytes / 16),
             memory,
             // The rest are for new connections, whose tenant is not yet known.
             connections: Budget::new(connections - connections.div_ceil(16)),

@@ -27,7 +27,7 @@ pub const STREAMS: usize = 256;
 const ROUND_BYTES: usize = 1024;
 /// What a stream may send before its body is asked for, while the router is busy. All streams together
 /// then leave half of the connection's window to the bodies that are wanted.
-pub const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
+const NARROW_BYTES: usize = WINDOW_BYTES / 2 / STREAMS;
 /// What it may send afterwards. No body is longer.
 const GRANT_BYTES: usize = 1 << 30;
 

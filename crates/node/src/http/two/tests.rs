@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::frames::*;
 use super::heads::Head;
-use super::uploads::WINDOW_BYTES;
+use super::uploads::{Uploads, WINDOW_BYTES};
 use super::*;
 use crate::share::{Budget, Shortfall};
 
@@ -273,6 +273,23 @@ fn read_by_the_library(script: &[u8]) -> (Vec<Read>, usize) {
     (all, length_read)
 }
 
+#[test]
+fn a_head_that_cannot_be_decoded_ends_the_connection() {
+    for script in [
+        frame(HEADERS, END_HEADERS, 0, POST),
+        frame(CONTINUATION, END_HEADERS, 1, POST),
+        frame(HEADERS, END_HEADERS | PADDED, 1, b"\x09\x83"),
+        frame(HEADERS, END_HEADERS, 1, b"\x80"),
+        frame(HEADERS, END_HEADERS, 1, b"\xbe"),
+        frame(HEADERS, END_HEADERS, 1, b"\x00\x05a"),
+        [frame(HEADERS, 0, 1, POST), frame(HEADERS, END_HEADERS, 3, POST)].concat(),
+    ] {
+        for cut in [1, 1000] {
+            assert_eq!(read_by_us(&script, cut), [Read::Broken], "{script:?}");
+        }
+    }
+}
+
 /// The heads and bodies of the requests that came whole, and how many there were of each.
 type Requests = Arc<Mutex<BTreeMap<(String, Vec<u8>), usize>>>;
 
@@ -452,6 +469,25 @@ async fn a_waiting_body_holds_memory_and_no_window_and_stays_whole_if_it_does_no
         assert!((6..16).contains(&shortfalls.len()), "{shortfalls:?}");
         assert!(shortfalls.iter().all(|&it| it == Shortfall::ForNow));
         assert!(budget.share().take(7 << 20).is_ok());
+    }
+}
+
+#[test]
+fn a_waiting_body_counts_for_what_has_come_and_still_does_after_a_shortfall() {
+    for declared in [Some(500_000), Some(4_000_000), None] {
+        let (memory, mut uploads) = (Budget::new(1 << 30).capped_share(100_000), Uploads::new());
+        uploads.begin(1, declared);
+        uploads.count_against(1, &memory);
+        let mut fits = |bytes| {
+            uploads.debit(bytes).unwrap();
+            uploads.add(1, &vec![0; bytes]);
+            uploads.poll_shortfall(1, Waker::noop()).is_pending()
+        };
+        assert!(fits(4000) && memory.take(92_000).is_ok());
+        assert!(fits(40_000) && !fits(60_000));
+        assert!(memory.take(57_000).is_err());
+        uploads.forget(1);
+        assert!(memory.take(100_000).is_ok());
     }
 }
 

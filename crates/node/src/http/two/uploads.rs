@@ -12,7 +12,6 @@ use foldhash::HashMap;
 use h2::Reason;
 
 use super::output::Output;
-use super::session::NARROW_BYTES;
 use crate::http::inbound::CutShort;
 use crate::share::{Room, Share, Shortfall};
 
@@ -47,19 +46,21 @@ struct Upload {
 
 /// The memory of a body whose request is waiting.
 struct Counted {
-    room: Result<Room, Shortfall>,
+    /// It is kept after a shortfall, since those bytes have given their window back.
+    room: Room,
+    shortfall: Option<Shortfall>,
     task: Waker,
 }
 
 impl Upload {
     /// Says whether all that it holds is counted.
     fn count(&mut self) -> bool {
-        let Some(Counted { room, task }) = &mut self.counted else { return false };
-        if let Ok(Err(shortfall)) = room.as_mut().map(|it| it.resize(self.bytes.capacity())) {
-            *room = Err(shortfall);
-            task.wake_by_ref();
-        }
-        room.is_ok()
+        let Some(Counted { room, shortfall: shortfall @ None, task }) = &mut self.counted else {
+            return false;
+        };
+        // Only a buffer that was set aside ahead is any emptier, and those have their own bound.
+        *shortfall = room.resize(self.bytes.capacity().min(2 * self.bytes.len())).err();
+        shortfall.inspect(|_| task.wake_by_ref()).is_none()
     }
 }
 
@@ -84,9 +85,9 @@ impl Uploads {
     pub fn add(&mut self, stream: u32, bytes: &[u8]) {
         let Some(upload) = self.open.get_mut(&stream).filter(|it| !it.is_skipped) else { return };
         if let Some(whole) = upload.whole.filter(|&it| upload.bytes.capacity() < it) {
-            // A narrow window brings too little to be worth the whole buffer.
-            let is_coming = upload.bytes.len() + bytes.len() > NARROW_BYTES;
-            let is_paid = upload.waiter.is_some() || upload.counted.is_some() && is_coming;
+            // A length costs nothing to declare, so a waiting body earns its buffer by half filling it.
+            let is_half_here = 2 * (upload.bytes.len() + bytes.len()) >= whole;
+            let is_paid = upload.waiter.is_some() || upload.counted.is_some() && is_half_here;
             let ahead = if is_paid { 0 } else { whole };
             if self.ahead + ahead <= WINDOW_BYTES {
                 upload.bytes.reserve_exact(whole - upload.bytes.len());
@@ -130,18 +131,17 @@ impl Uploads {
     /// From now on its bytes count against `memory`, until it is asked for.
     pub fn count_against(&mut self, stream: u32, memory: &Arc<Share>) {
         let Some(upload) = self.open.get_mut(&stream) else { return };
-        upload.counted = None;
-        let room = memory.take(upload.bytes.capacity());
-        if room.is_ok() {
+        let (room, task) = (memory.empty_room(), Waker::noop().clone());
+        upload.counted = Some(Counted { room, shortfall: None, task });
+        if upload.count() {
             self.owed += std::mem::take(&mut upload.held);
         }
-        upload.counted = Some(Counted { room, task: Waker::noop().clone() });
     }
 
-    /// It is ready if they did not fit. The body stays whole, and holds the window again.
+    /// It is ready if they did not fit. The body stays whole, and the rest of it holds the window.
     pub fn poll_shortfall(&mut self, stream: u32, waker: &Waker) -> Poll<Shortfall> {
         match self.open.get_mut(&stream).and_then(|it| it.counted.as_mut()) {
-            Some(Counted { room: Err(shortfall), .. }) => return Poll::Ready(*shortfall),
+            Some(Counted { shortfall: Some(shortfall), .. }) => return Poll::Ready(*shortfall),
             Some(Counted { task, .. }) => task.clone_from(waker),
             None => {}
         }
