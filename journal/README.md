@@ -211,6 +211,7 @@ These are in order of time. Those from `admission` on describe today's design.
 | [set-aside](set-aside.md) | Which work after 0.2.0 was taken out again, and where is it? |
 | [tests](tests.md) | How do the tests stay quick? They run in parallel lanes |
 | [steady-tests](steady-tests.md) | Why do tests fail on a host that stalls, and which still do? |
+| [small-ci](small-ci.md) | How does CI fit on eight cores? Its tests mostly wait, so sixteen run at once |
 
 ## Details behind the manual
 

@@ -980,7 +980,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A larger engine goes past its name's window with what it cannot count (open)](uncounted_prompt_passes_window.md)
 - [Work that cannot stream waits unseen in an engine whose seats are unknown (open)](uncounted_seats_hold_whole_work.md)
 - [A store on a host from the same image confirmed for another's disk](cloned_host_confirms_purge.md)
-- [A router on a backup of its folder serves while it is alone (open)](restored_router_serves_alone.md)
+- [A router on a backup of its folder served while it was alone](restored_router_serves_alone.md)
 - [vLLM's suffix speculation drafts from other tenants' answers](suffix_drafts_cross_tenants.md)
 - [Going back to an earlier secret undoes a purge that a store had missed](return_to_old_secret_undoes_purge.md)
 - [A lost router holds up an engine's record (open)](lost_router_holds_up_engines_record.md)
@@ -995,11 +995,16 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A lowered limit leaves no room for SGLang's adaptive drafts (open)](adaptive_drafts_defeat_fitted_limit.md)
 - [An added store found the old block secret's blocks](added_store_finds_old_secrets_blocks.md)
 - [A waiting backlog filled a router's core](backlog_fills_a_core.md)
+- [A request behind a backlog could sleep long after room had come](backlog_sleeps_after_room_has_come.md)
 - [A batch backlog kept other tenants' bodies out of a gateway's connections](batch_backlog_blocks_gateways_bodies.md)
 - [SGLang refuses a batch whose limit was lowered (open)](batch_limit_is_not_fitted.md)
+- [A short freeze of a cell's workers fails the unstreamed answers that came through other cells (open)](blip_refuses_forwarded_answer.md)
+- [A thinking budget got a 400 beside an engine that could take it](budget_refused_beside_fit_engine.md)
+- [A busy llama.cpp that embeds turned every tenant away](busy_embedder_bars_everyone.md)
 - [A quick cancel leaves its estimate charged until midnight (open)](cancel_between_cells_spends_budget.md)
 - [A cell's copy had only the old block secret's blocks](cell_copy_has_old_secrets_blocks.md)
 - [Blocks that are stored late get no copy in another cell (open)](cell_copy_is_never_made.md)
+- [The chart could not start a store that had missed a change of secret](chart_cannot_excuse_missed_secret.md)
 - [`check` passes paths that do not exist (open)](check_passes_missing_paths.md)
 - [The password of a URL was printed](check_prints_engine_password.md)
 - [A test's client hid a refusal that came in time](client_hides_refusal_in_pause_test.md)
@@ -1009,9 +1014,11 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An answer that was cut was logged as answered](cut_answer_is_logged_as_answered.md)
 - [A call that ended within its first argument was given `{}`](cut_call_gets_empty_arguments.md)
 - [A cut call with `</think>` in an argument looked whole](cut_call_with_think_tag_looks_whole.md)
+- [Open answers stay on a silent link, though a third cell reaches their home (open)](cut_stream_ignores_third_cell.md)
 - [With many daily budgets, all routers stalled each other](daily_budgets_stall_all_routers.md)
 - [A pause lengthens the minute of a router that died in it (open)](dead_routers_counts_are_redated.md)
 - [A drain bills a long prompt at every engine, and never moves it (open)](drain_bills_but_never_moves.md)
+- [A drain of a cell's last worker cuts the answers that came through other cells (open)](drain_cuts_forwarded_streams.md)
 - [A drained engine gets work if it returns with more ranks (open)](drain_lost_with_new_ranks.md)
 - [A drain silences a stream that has no version (open)](drain_silences_flowing_stream.md)
 - [A batch to embed is counted past its deadline (open)](embedding_batch_is_counted_past_deadline.md)
@@ -1026,11 +1033,15 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An unstreamed chat on SGLang lost log-probabilities](folded_chat_loses_logprobs.md)
 - [A whole response lacked fields that were not null](folded_response_loses_fields.md)
 - [A forced answer comes back in more tokens (open)](forced_answer_is_respelt.md)
+- [A forgotten router with a fast clock undoes a confirmed definition (open)](forgotten_fast_clock_undoes_definition.md)
+- [A home whose memory is full refuses new conversations beside an idle cell (open)](full_home_refuses_beside_idle_cell.md)
 - [A full router cut the ends of answers](full_router_cuts_answers_end.md)
 - [A router with a full disk left the list, and forgot that](full_router_forgets_that_it_left.md)
 - [The page of flags differed between machines](help_depends_on_memory.md)
 - [A key whose name is hidden has no person's limits (open)](hidden_key_name_escapes_limits.md)
 - [A sampled stream cannot move after a hidden token (open)](hidden_token_ends_sampled_stream.md)
+- [A busy home ends streams that an idle cell could finish (open)](home_ends_stream_beside_idle_cell.md)
+- [Cells get a model's conversations by their workers of all models (open)](home_ignores_models_workers.md)
 - [A prompt that can never fit is told that engines are busy (open)](huge_prompt_is_called_overload.md)
 - [SGLang calls a chat with images too long (open)](images_defeat_fitted_limit.md)
 - [An interrupted `load` calls a hung cluster within the limits (open)](interrupted_load_hides_hang.md)
@@ -1038,6 +1049,8 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [`tenant add KEY` made a key a tenant's name](key_as_name_is_printed.md)
 - [A new key loses a comment under a provider's claims (open)](key_edit_drops_comment.md)
 - [`add-key` passed a tenant's people to another tenant](key_edit_reorders_tenants.md)
+- [Clients with no valid key could take most of the requests' memory](keyless_bodies_take_request_memory.md)
+- [A killed restore left its own mark looking like another store's](killed_restore_disowns_blocks_folder.md)
 - [A killed router's open requests are never billed (open)](killed_router_loses_open_bills.md)
 - [A late purge after a new secret (does not happen)](late_purge_after_new_secret.md)
 - [Later turns do not mend a cell's copy (open)](later_turns_never_mend_cell_copy.md)
@@ -1054,44 +1067,60 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A move deleted the new block secret's blocks](move_deletes_new_secrets_blocks.md)
 - [A moved answer ended with the opening of its stop string](moved_answer_keeps_half_of_stop.md)
 - [A key that was moved to `revoked_keys` went on working](moved_key_works_in_bad_file.md)
+- [A Responses stream that goes on elsewhere falls silent before its last events (open)](moved_response_falls_silent.md)
+- [Two routers that came back at other addresses waited for each other for ever](moved_routers_never_meet.md)
+- [A stream that changes routers or cells stops counting against its limit a minute later (open)](moved_stream_escapes_output_limit.md)
 - [A stream leaves a bridge that soon returns, and is long silent (open)](moved_stream_silent_for_51s.md)
 - [A key that has just been printed gets a 401 for up to half a second (open)](new_key_is_refused_at_first.md)
 - [An event whose choice was a list aborted its bridge](odd_event_aborts_bridge.md)
 - [An odd or long head ended an HTTP/2 connection](odd_header_ends_h2_connection.md)
+- [One stray chunk hid the blocks that 0.3.0 had stored](old_blocks_are_hidden_by_a_twin.md)
 - [A spent budget refuses just after midnight (open)](old_day_refuses_after_midnight.md)
 - [A limit is not lowered for vLLM 0.31 (open)](older_vllm_limit_is_not_fitted.md)
 - [A provider's last key worked after it was withdrawn](only_key_outlasts_withdrawal.md)
 - [Open streams keep buffers that are not counted (open)](open_streams_keep_uncounted_buffers.md)
 - [Another model answered after a silent outage](other_model_answers_after_cut.md)
 - [A day's first request passes any budget (open)](oversized_request_passes_day_budget.md)
+- [Four ways in which paged counts went missing](paged_counts_go_missing.md)
 - [A pause lengthens another cell's minutes (open)](paused_cell_keeps_minutes_too_long.md)
 - [A plain answer gains `<think>` (open)](plain_answer_gains_think_tag.md)
 - [A prefetch has no rate-limit headers (open)](prefetch_lacks_limit_headers.md)
 - [A prefill was refused on SGLang](prefill_is_refused_on_sglang.md)
 - [A prune misses a name that only workers hold, if it left the file before the router first ran (open)](prune_leaves_workers_caches.md)
+- [Each router listed a pruned name once more](pruned_name_is_listed_again.md)
+- [Prompts that queue for over a minute pass the limit on computed tokens (open)](queued_prompts_pass_computed_limit.md)
 - [Reasoning items were joined again and again](reasoning_items_are_joined_again_and_again.md)
 - [A cell that had lost its folder took removed keys](rebuilt_cell_takes_removed_keys.md)
 - [A first host that had lost its disk began a second cluster](rebuilt_first_host_splits_cluster.md)
-- [A refusal had no line at a router that was killed seconds later](refusal_line_lost_at_kill.md)
+- [A refusal had no line at a router that was killed seconds later (partly open)](refusal_line_lost_at_kill.md)
 - [An engine that is listed again serves nobody until its open answers end (open)](relisted_engine_stays_out.md)
 - [A cluster that never had a tenant confirmed its removal](removal_confirmed_by_wrong_cluster.md)
 - [A renamed cell's usage counts twice (open)](renamed_cell_doubles_budget.md)
 - [A sampled chat cannot move among lines that begin alike (open)](repeated_code_ends_sampled_stream.md)
+- [`request` took a person's name for a password](request_mangles_names.md)
 - [A restart renews what was spent in a cell that has gone (open)](restart_forgets_other_cells_day.md)
 - [A heir confirmed copies, and then evicted them and its own blocks](retire_overfills_short_heir.md)
 - [A store retired with blocks that it had never read](retire_skips_unread_segment.md)
 - [An engine that is listed again gets no work (open)](returned_engine_stays_out.md)
 - [A stream that returns to an engine is billed for its hits (open)](returning_stream_billed_twice.md)
+- [A stream whose key was deleted by hand cannot change routers (open)](revoked_keys_stream_cannot_move.md)
+- [A router of another id that joins this cluster goes unnoticed (open)](rival_router_goes_unnoticed.md)
 - [Giving an engine a role cuts its open answers (open)](role_edit_cuts_answers.md)
 - [`up --config` ignored edits of its engines after their owner's key was rotated](rotated_owner_freezes_engine_list.md)
 - [A second `init` in one shell gave two cells one id](second_init_repeats_the_id.md)
 - [A stream's second move aborted bridges](second_move_aborts_bridge.md)
+- [A stream that has lost one router does not leave another that freezes (open)](second_router_fault_ends_stream.md)
 - [A repeatable chat with a stop string cannot move after 64 tokens (open)](seeded_stream_with_stop_cannot_move.md)
+- [A cell took another cell for a rival](shifted_cell_is_called_a_rival.md)
 - [A short answer fails between its last token and its usage (open)](short_answer_fails_after_last_token.md)
+- [A short freeze shut an owned llama.cpp for 13 s](short_freeze_shuts_owned_llama.md)
+- [A cell that loses most of its workers keeps its conversations, and refuses them (open)](shrunken_cell_keeps_its_conversations.md)
 - [A slow provider was never heard](slow_provider_locks_people_out.md)
 - [A stream that began slowly dies with its only lost engine (open)](slow_start_spends_streams_move.md)
+- [Short frames get a steady reader's answers reset (open)](small_frames_reset_steady_readers.md)
 - [`status` forgets a dead store when the router restarts (open)](status_forgets_dead_store.md)
 - [A steady HTTP/2 reader lost accepted answers](steady_reader_loses_streams.md)
+- [A stop string after a whole call changed its argument](stop_after_call_eats_argument.md)
 - [A stop sequence in the thinking left a message with no text](stop_in_thinking_loses_answer.md)
 - [A message with tools and a stop sequence cannot move (open)](stop_sequence_binds_stream.md)
 - [A stop string stays in the call that it cuts (partly open)](stop_string_stays_in_arguments.md)
@@ -1104,6 +1133,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A stream's header gives a forecast of its hits (open)](stream_header_miscounts_hits.md)
 - [A `suffix` defeats the fitted limit (open)](suffix_defeats_fitted_limit.md)
 - [A template's refusal was replaced by a false one](templates_refusal_is_hidden.md)
+- [Reasoning lost its `<think>` if the engine thinks by default](think_tag_lost_with_engines_default.md)
 - [One request's thinking budget changed other requests' answers](thinking_budget_changes_others.md)
 - [Two cells both call an unspent budget spent (open)](two_cells_refuse_unspent_budget.md)
 - [Two providers' people with one `sub` are one person (open)](two_providers_share_a_person.md)
@@ -1117,4 +1147,5 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [An alias took the name of a withheld adapter](withheld_adapter_is_taken_for_alias.md)
 - [A router that woke carried out an order whose command had long failed](woken_router_replays_old_command.md)
 - [A router that woke took tokens of a withdrawn key](woken_router_takes_withdrawn_key.md)
+- [A stand-in whose blocks were all saved exited with 1](worker_stop_misreports.md)
 - [A migration under the wrong secret erased living caches](wrong_secret_at_migration_erases_caches.md)

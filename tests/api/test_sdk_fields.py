@@ -169,6 +169,12 @@ def in_context(body):
 class Echo(Front):
     """Answers a chat with the request that the engine got."""
 
+    def do_GET(self):
+        """An earlier vLLM would be sent no thinking budget."""
+        if self.path == "/version":
+            return self.reply('{"version": "0.34.0"}')
+        self.pass_on(None)
+
     def do_POST(self):
         body = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if "messages" not in body:

@@ -73,6 +73,7 @@ def running(engine):
     return len(engine.ranks[0].running)
 
 
+@pytest.mark.alone
 def test_answers_are_the_same_to_the_byte_while_links_break_again_and_again(nodes, pool):
     """The padded ones are larger than a link's room, and than what a bridge keeps of a job."""
     router = nodes.router()
