@@ -236,3 +236,16 @@ The same comparison, of 41f27eb5 with 9a6792b4. No answer was wrong, and no requ
 | Extra wait at p99, ms | 1,275, 1,000, 249 | 517, 356, 649 |
 
 The workers' median at 1,500/s is 7% higher, which is within the spread of the runs. The other medians of CPU differ by under 1%.
+
+## The first fixes after 0.3.0
+
+Quick builds of 2cdc895f and fad7357a ran in turn on 32 cores, with 240 workers and 4,000 streamed chats a second. None was refused, failed or wrong.
+
+| CPU-ms a chat | 2cdc895f | fad7357a |
+|---|---|---|
+| Routers | 1.71, 1.69, 1.82 | 1.82, 1.84, 1.82 |
+| Workers | 1.82, 1.82, 1.91 | 1.93, 1.96, 1.94 |
+| Stores | 0.25, 0.25, 0.26 | 0.26, 0.27, 0.26 |
+| The generator | 0.83, 0.83, 0.88 | 0.88, 0.90, 0.88 |
+
+The routers' median is 6% higher. So is every other role's, and the generator's code for requests did not change, so these runs cannot tell the fixes from the host. It is not traced. The later fixes of regressions were not timed, nor were bridges, overload or fairness.

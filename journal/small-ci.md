@@ -23,7 +23,7 @@ No test was dropped, and no limit, timing or workload changed. A second reader (
 Three of 2,704 tests failed in that first, busy run.
 
 - Two were one real conflict. A bridge now sends no thinking budget to a vLLM of unknown version, and that test's engine had none. It now says that it is 0.34.
-- `test_answers_are_the_same_to_the_byte_while_links_break_again_and_again` saw four requests at both engines. The logs show why. Its first break was followed by three that each met the bridge's next dial, so the bridge was away for 1.5 s, and a router waits 0.6 s before it asks another. That is as designed, and every dial would have ended between the breaks on a quiet machine. So it now runs alone, as its sibling in test_relinking_fleets.py already did.
+- `test_answers_are_the_same_to_the_byte_while_links_break_again_and_again` saw four requests at both engines. The logs show why. Its first break was followed by three that each met the bridge's next dial, so the bridge was away for 1.5 s, and a router waits 0.6 s before it asks another. That is as designed, and we take the load to have slowed those dials. So it now runs alone, as its sibling in test_relinking_fleets.py already did.
 
 The HTTP/2 test of a pause, whose refusal once came after 10.9 s, had [a fault in its client](bugs/client_hides_refusal_in_pause_test.md).
 
