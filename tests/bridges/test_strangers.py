@@ -128,3 +128,42 @@ def test_a_trial_that_waits_behind_clients_turns_nobody_away(nodes, pool):
     finally:
         engine.released.set()
     assert [held.result(), embed("globex"), embed("acme")] == [200] * 3
+
+
+class HiddenCache(Engine):
+    """Its embeddings hit and do not say so. While a client's completion is open, they all wait."""
+
+    last, is_busy, repeats, released = None, False, 0, None
+
+    def on_request(self, handler, body):
+        if "rerank" in handler.path:
+            return handler.reply({}, 501)
+        if handler.path != "/v1/embeddings":
+            if handler.is_clients:
+                self.is_busy = True
+                self.released.wait(90)
+            return None
+        is_repeat, self.last = body["input"] == self.last, body["input"]
+        self.repeats += is_repeat and self.is_busy
+        time.sleep(0 if is_repeat and not self.is_busy else 0.6)
+        usage = {"prompt_tokens": len(body["input"]), "total_tokens": len(body["input"])}
+        return handler.reply({"data": [{"embedding": [0.1]}], "usage": usage})
+
+    on_probe = on_request
+
+
+def test_a_trial_whose_repeats_wait_behind_clients_gives_no_pass(nodes, pool):
+    engine = nodes.engine(HiddenCache, **LLAMA, seats=4, released=threading.Event())
+    router, _ = serve(nodes, engine)
+    nodes.tried()
+
+    def embed():
+        return ask(router, tenant="acme", path="/v1/embeddings", model="coder", input="a").status
+
+    assert embed() == 403
+    pool.submit(ask, router, tokens(20), "acme", max_tokens=1)
+    try:
+        eventually(lambda: engine.repeats > 4, "a routine trial", 60)
+    finally:
+        engine.released.set()
+    assert embed() == 403

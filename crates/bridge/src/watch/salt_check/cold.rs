@@ -76,29 +76,38 @@ impl Watch {
 
     /// Whether a prompt that has just been computed neither hits nor is quicker under another salt.
     /// Delays only add time, so the quickest of each kind are compared. It is none if they leave
-    /// that open, as when every new prompt may have waited behind a client's.
+    /// that open, as when every one of a kind may have waited behind a client's.
     async fn repeats_all_work(&self, task: Task) -> anyhow::Result<Option<bool>> {
         let tokens = self.telling_length(task).await?;
         let (mut new, mut repeated) = (Duration::MAX, Duration::MAX);
-        let mut was_alone = false;
+        let (mut was_new_alone, mut was_repeat_alone) = (false, false);
         for attempt in 1..=3 * ATTEMPTS {
             let prompt = Vec::from_iter(random_tokens(tokens));
-            let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
-            new = new.min(self.time_stranger(task, &prompt).await?.0);
-            // Until the first verdict, jobs wait in the bridge.
-            was_alone |= self.change(|state| {
-                admitted == Some(state.admitted)
-                    || state.facts.isolation.check() == SaltCheck::Pending
-            });
-            let (time, has_hit) = self.time_stranger(task, &prompt).await?;
+            let time = self.noting_if_alone(&mut was_new_alone, self.time_stranger(task, &prompt));
+            new = new.min(time.await?.0);
+            let repeat = self.time_stranger(task, &prompt);
+            let (time, has_hit) = self.noting_if_alone(&mut was_repeat_alone, repeat).await?;
             repeated = repeated.min(time);
-            if has_hit || attempt >= ATTEMPTS && was_alone && repeated + TELLING < new / 2 {
+            let is_quicker = was_new_alone && repeated + TELLING < new / 2;
+            let is_as_slow = was_repeat_alone && repeated + JITTER >= new.mul_f64(SAME_WORK);
+            if has_hit || attempt >= ATTEMPTS && is_quicker {
                 return Ok(Some(false));
-            } else if attempt >= ATTEMPTS && repeated + JITTER >= new.mul_f64(SAME_WORK) {
+            } else if attempt >= ATTEMPTS && is_as_slow {
                 return Ok(Some(true));
             }
         }
         Ok(None)
+    }
+
+    /// Sets `was_alone` if no client's job was sent to the engine beside the `probe`.
+    async fn noting_if_alone<T>(&self, was_alone: &mut bool, probe: impl Future<Output = T>) -> T {
+        let admitted = self.change(|state| state.jobs.is_empty().then_some(state.admitted));
+        let outcome = probe.await;
+        // Until the first verdict, jobs wait in the bridge.
+        *was_alone |= self.change(|state| {
+            admitted == Some(state.admitted) || state.facts.isolation.check() == SaltCheck::Pending
+        });
+        outcome
     }
 
     /// The first length that takes long enough, or else the longest that the engine accepts.
