@@ -23,7 +23,7 @@ That one rule replaced three: all counts on a new link, all at a waking, and a d
 
 - A router takes no second-hand counts of one that is linked to it, since they might overtake a change, which would then count twice.
 - A new link closes the old one's open requests. So a router sends its own counts from the oldest that has one open, if that is earlier.
-- 0.3.0's routers do not say what they lack. They are sent everything once on each link, and then what departed routers left. What they pass on comes only once, so it is taken for an account of which nothing is known, as they do themselves.
+- 0.3.0's routers do not say what they lack. They are sent everything once on each link, and then what departed routers left. What they pass on comes only once, so it is kept aside while its router's own link may be dead.
 - Counts expire from a queue, a page at a time. Saving copies a page at a time, on its own thread.
 
 **What failed.** The first version still sent a restarted router most of its counts. Others linked to it before it had read its file. Worse, it would then have ignored their part of the file and believed that it had it. It now reads the file first.

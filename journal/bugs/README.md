@@ -1000,7 +1000,9 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [SGLang refuses a batch whose limit was lowered (open)](batch_limit_is_not_fitted.md)
 - [A short freeze of a cell's workers fails the unstreamed answers that came through other cells (open)](blip_refuses_forwarded_answer.md)
 - [A thinking budget got a 400 beside an engine that could take it](budget_refused_beside_fit_engine.md)
+- [A stream with a thinking budget cannot move past older engines (open)](budgeted_stream_cannot_move.md)
 - [A busy llama.cpp that embeds turned every tenant away](busy_embedder_bars_everyone.md)
+- [A busy llama.cpp passed a trial that it had failed (partly open)](busy_llama_earns_false_pass.md)
 - [A quick cancel leaves its estimate charged until midnight (open)](cancel_between_cells_spends_budget.md)
 - [A cell's copy had only the old block secret's blocks](cell_copy_has_old_secrets_blocks.md)
 - [Blocks that are stored late get no copy in another cell (open)](cell_copy_is_never_made.md)
@@ -1027,6 +1029,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [A token that is signed with ES512 gets 401 (open)](es512_token_is_refused.md)
 - [A refusal for an estimate says that the budget is spent (open)](estimate_refuses_under_budget.md)
 - [An `up` whose own engine was down killed a router that served](failed_start_kills_serving_router.md)
+- [A router that boots with a fast clock forgets what was spent through it (open)](fast_boot_clock_loses_own_counts.md)
 - [A faulty peer could abort a router, or fill its memory](faulty_peers_abort_routers.md)
 - [Log lines stayed in the folder of a router that `up` no longer started](fewer_routers_strand_log_lines.md)
 - [A long prompt that fits tours the engines while it is counted (open)](fitting_prompt_tours_while_counted.md)
@@ -1052,6 +1055,7 @@ The fixes that guessed when to leave a slow worker were superseded by [racing a 
 - [Clients with no valid key could take most of the requests' memory](keyless_bodies_take_request_memory.md)
 - [A killed restore left its own mark looking like another store's](killed_restore_disowns_blocks_folder.md)
 - [A killed router's open requests are never billed (open)](killed_router_loses_open_bills.md)
+- [A stand-in exits with 0 if its hung store is killed (open)](killed_store_leaves_stop_at_zero.md)
 - [A late purge after a new secret (does not happen)](late_purge_after_new_secret.md)
 - [Later turns do not mend a cell's copy (open)](later_turns_never_mend_cell_copy.md)
 - [A busy conversation loses its cell's copy (open)](live_conversation_loses_its_cell_copy.md)

@@ -26,6 +26,8 @@ pub(super) struct Router {
     pub touch: Touch,
     /// Every count whose last change is before this version is here.
     pub whole_to: Version,
+    /// What others have said of it, and when, since its own link last said anything.
+    aside: Vec<(Time, Replica)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +60,7 @@ impl Router {
 impl Arbiter {
     /// Each router's calls must come in order.
     pub fn handle(&mut self, now: Time, from: Incarnation, call: Call) -> Option<Verdict> {
+        self.routers.entry(from).and_modify(|router| router.aside = Vec::new());
         match call {
             Call::Hello(_, clock) => {
                 let router = self.routers.entry(from).or_default();
@@ -107,9 +110,11 @@ impl Arbiter {
 
     /// A router has died, or has lost its link. What it used still counts.
     pub fn left(&mut self, router: Incarnation) {
-        if let Some(router) = self.routers.get_mut(&router) {
-            router.touch = Touch::Lost;
-            router.counts.close_all();
+        let Some(router) = self.routers.get_mut(&router) else { return };
+        router.touch = Touch::Lost;
+        router.counts.close_all();
+        for (heard_at, replica) in std::mem::take(&mut router.aside) {
+            self.take_in(heard_at, replica);
         }
     }
 
@@ -120,9 +125,10 @@ impl Arbiter {
 
     fn take_in_span(&mut self, now: Time, Replica { router, clock, tenants }: Replica, span: Span) {
         let unknown = || Router { clocks: (now, clock), ..Router::default() };
-        let is_lost = self.routers.entry(router).or_insert_with(unknown).touch == Touch::Lost;
-        // A span comes again if it is still wanted. What has none may come only once.
-        if !is_lost && span != Span::default() {
+        let known = self.routers.entry(router).or_insert_with(unknown);
+        if known.touch != Touch::Lost {
+            // Its link may be dead already, and not every teacher sends a page twice.
+            known.aside.push((now, Replica { router, clock, tenants }));
             return;
         }
         let router = self.changing(router);
@@ -133,7 +139,7 @@ impl Arbiter {
             router.counts.update(tenant, |ours: &mut Usage| {
                 let is_empty = !ours.expire(clock);
                 let is_older = (ours.version, ours.total) < (theirs.version, theirs.total);
-                if is_empty || is_lost && is_older {
+                if is_empty || is_older {
                     *ours = theirs;
                 }
             });

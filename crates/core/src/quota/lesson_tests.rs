@@ -170,6 +170,19 @@ fn a_dead_routers_last_counts_are_taken_from_a_teacher_that_sends_them_only_once
     routers.serve(0, 0..1);
     let replica = routers.arbiters[&1].replicas_of(NOW, &"0".into()).remove(0);
     routers.call(1, 2, Call::Replica(replica, Span::default()));
+    routers.arbiters.get_mut(&2).unwrap().left(Incarnation(0));
+    assert_eq!(routers.used(2, 0)[0], 1);
+}
+
+#[test]
+fn a_count_that_overtakes_its_own_change_counts_once() {
+    let mut routers = Routers::linked(3);
+    routers.links.remove(&(0, 2));
+    routers.serve(0, 0..1);
+    let replica = routers.arbiters[&1].replicas_of(NOW, &"0".into()).remove(0);
+    routers.call(1, 2, Call::Replica(replica, Span::default()));
+    routers.call(0, 2, Call::Change("0".into(), Version(1), Change::Add(Second(0), [1, 0, 0])));
+    routers.arbiters.get_mut(&2).unwrap().left(Incarnation(0));
     assert_eq!(routers.used(2, 0)[0], 1);
 }
 

@@ -144,13 +144,14 @@ impl Quotas {
             &Call::Receipt(id) => (Some(Reply::Receipt(id)), None),
             &Call::Informed(informed_to) => {
                 state.callers.get_mut(&from)?.informed_to = informed_to;
+                state.lessons.remove(&from);
                 state.review_informing();
                 (None, None)
             }
-            // Nobody knows this router's usage better than it does.
-            Call::Replica(replica, _) if replica.router == state.me => return Some(None),
             Call::Replica(..) => {
-                state.callers.get_mut(&from)?.taught_at = clock::now();
+                if state.callers.get(&from)?.informed_to < woke_at {
+                    state.lessons.insert(from, clock::now());
+                }
                 (None, None)
             }
             Call::Change(..) => (None, None),
@@ -171,6 +172,10 @@ impl State {
 
     fn review_informing(&mut self) {
         let now = clock::now();
+        self.lessons.retain(|_, taught_at| now - *taught_at < SILENCE);
+        if !self.lessons.is_empty() {
+            return;
+        }
         let alive = self.callers.keys().chain(self.peers.values().map(|it| &it.router));
         let told = alive.map(|it| self.callers.get(it).map_or(Time::ZERO, |it| it.informed_to));
         let untold = self.ungreeted.iter().map(|_| Time::ZERO);
@@ -179,12 +184,7 @@ impl State {
         if may_have_lapsed || self.others.is_none_or(|others| self.peers.len() < others) {
             time = time.min(now - INFORMING_TIME);
         }
-        let is_teaching =
-            |it: &Caller| it.informed_to < self.woke_at && now - it.taught_at < SILENCE;
-        if !self.callers.values().any(is_teaching) {
-            time = time.max(now - FAR_INFORMING_TIME);
-        }
-        let time = time.min(self.woke_at);
+        let time = time.max(now - FAR_INFORMING_TIME).min(self.woke_at);
         self.informed_to.send_if_modified(|old| std::mem::replace(old, time.max(*old)) < time);
     }
 
@@ -192,8 +192,7 @@ impl State {
         // A `Close` may be lost with an earlier link. The replicas say what is still open.
         self.arbiter.left(router);
         let link = LinkId(self.next_id());
-        self.callers
-            .insert(router, Caller { link, informed_to: Time::ZERO, taught_at: Time::ZERO });
+        self.callers.insert(router, Caller { link, informed_to: Time::ZERO });
         link
     }
 
@@ -231,9 +230,9 @@ mod tests {
         let (quotas, teacher) = (Quotas::new(), Incarnation(1));
         let mut state = quotas.state.lock();
         state.woke_at = clock::now() - FAR_INFORMING_TIME;
-        state.called_by(teacher);
+        // Its link may have been reset since.
         for (silence, is_informed) in [(Duration::ZERO, false), (SILENCE, true)] {
-            state.callers.get_mut(&teacher).unwrap().taught_at = clock::now() - silence;
+            state.lessons.insert(teacher, clock::now() - silence);
             state.review_informing();
             assert_eq!(state.is_informed(), is_informed);
         }

@@ -68,6 +68,8 @@ struct State {
     unsent: Unsent,
     /// The latest link from each router that asks this one.
     callers: HashMap<Incarnation, Caller>,
+    /// When the last page came from each router that has yet to inform this one. It outlasts a link.
+    lessons: HashMap<Incarnation, Time>,
     /// The number of other routers, once it is known.
     others: Option<usize>,
     /// The other routers that answer.
@@ -91,8 +93,6 @@ struct State {
 struct Caller {
     link: LinkId,
     informed_to: Time,
-    /// When its last page of counts came.
-    taught_at: Time,
 }
 
 struct Peer {
@@ -171,6 +171,7 @@ impl Quotas {
             arbiter,
             unsent: Unsent::default(),
             callers,
+            lessons: HashMap::default(),
             others: None,
             peers,
             ungreeted,
