@@ -16,6 +16,8 @@ We timed each test, and counted the CPU of its processes. The short ones sum to 
 | **Lint with unoptimised dependencies** | Chosen, and not timed by itself. Clippy needs no optimised macros or C |
 | One build for the demo and the tests | Not tried. The demo aborts at a panic and has no debug assertions, so they share no crate |
 
+In a fresh clone, with other work on the machine, the builds and lints then took 17 minutes, the demo and Cargo's tests 5, the short tests 18, those that run alone 4, and the long lane 14. That is 58, against an aim of 50.
+
 No test was dropped, and no limit, timing or workload changed. A second reader (a model) checked that.
 
 ## What failed at sixteen

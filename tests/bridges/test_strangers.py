@@ -133,15 +133,13 @@ def test_a_trial_that_waits_behind_clients_turns_nobody_away(nodes, pool):
 class HiddenCache(Engine):
     """Its embeddings hit and do not say so. While a client's completion is open, they all wait."""
 
-    last, is_busy, repeats, released = None, False, 0, None
+    last, is_busy, repeats = None, False, 0
 
     def on_request(self, handler, body):
         if "rerank" in handler.path:
             return handler.reply({}, 501)
         if handler.path != "/v1/embeddings":
-            if handler.is_clients:
-                self.is_busy = True
-                self.released.wait(90)
+            self.is_busy |= handler.is_clients
             return None
         is_repeat, self.last = body["input"] == self.last, body["input"]
         self.repeats += is_repeat and self.is_busy
@@ -153,7 +151,7 @@ class HiddenCache(Engine):
 
 
 def test_a_trial_whose_repeats_wait_behind_clients_gives_no_pass(nodes, pool):
-    engine = nodes.engine(HiddenCache, **LLAMA, seats=4, released=threading.Event())
+    engine = nodes.engine(HiddenCache, **LLAMA, seats=4, token_time=0.05)
     router, _ = serve(nodes, engine)
     nodes.tried()
 
@@ -161,9 +159,11 @@ def test_a_trial_whose_repeats_wait_behind_clients_gives_no_pass(nodes, pool):
         return ask(router, tenant="acme", path="/v1/embeddings", model="coder", input="a").status
 
     assert embed() == 403
-    pool.submit(ask, router, tokens(20), "acme", max_tokens=1)
+    over = threading.Event()
+    long = {"max_tokens": 4000, "stream": True, "on_event": lambda _: over.is_set()}
+    stream = pool.submit(ask, router, tokens(20), "acme", **long)
     try:
         eventually(lambda: engine.repeats > 4, "a routine trial", 60)
+        assert embed() == 403 and not stream.done()
     finally:
-        engine.released.set()
-    assert embed() == 403
+        over.set()
